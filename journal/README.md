@@ -80,6 +80,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Marks have owners, dates and one verdict](marks-with-owners.md)
 - [Marks travel freely, and cards settle them](marks-that-travel.md)
 - [A restriction that nobody serves is kept whole, and only holds mail](kept-requests.md), which replaces those marks
+- [Decisions read typed records and one kind of operation, and no sentence](typed-operations.md)
 - [After a blackout, wait for every relay](blackout.md)
 - [A restore goes on only without relays that it does not need](needed-relays.md)
 

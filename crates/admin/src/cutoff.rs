@@ -16,7 +16,37 @@ pub struct ListSummary {
     pub lines: usize,
 }
 
+/// The devices, edges and missions that a request names first. They are kept even where the request is too long to be.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct FirstTargets {
+    pub targets: Vec<Target>,
+    pub has_more: bool,
+}
+
+impl FirstTargets {
+    pub(crate) fn of(mut all: impl Iterator<Item = Target>) -> Self {
+        let (mut this, mut chars) = (Self::default(), 0);
+        while let Some(target) = all.next().filter(|_| !this.has_more) {
+            chars += words_of_target(&target).chars().count();
+            this.has_more = chars > WORDS_CHARS_MAX;
+            this.targets.extend((!this.has_more).then_some(target));
+        }
+        this
+    }
+}
+
 impl Request {
+    /// At least those that its [words](Self::words) name.
+    pub fn first_targets(&self) -> FirstTargets {
+        let device = |name: &String| Target::Device { line: 0, name: name.clone() };
+        match self {
+            Self::Restrict(restrict) => FirstTargets::of(restrict.selection.targets.iter().cloned()),
+            Self::ChangeMembers(change) => FirstTargets::of(change.names.iter().map(device)),
+            Self::ReplaceDevice { name, .. } => FirstTargets::of([device(name)].into_iter()),
+            _ => FirstTargets::default(),
+        }
+    }
+
     /// Whether it takes permission from what it names, or from what a whole list lacks. If no leader serves it, it is
     /// [kept](crate::SignedRequest).
     pub fn cuts_off(&self) -> bool {
@@ -94,12 +124,16 @@ impl Request {
     }
 }
 
-fn words_of_restriction(Restrict { action, selection, .. }: &Restrict) -> String {
-    let named = selection.targets.iter().map(|target| match target {
+fn words_of_target(target: &Target) -> String {
+    match target {
         Target::Device { name, .. } => format!("device {name}"),
         Target::Edge { from, to, .. } => format!("edge {from}:{to}"),
         Target::Mission { name, .. } => format!("mission {name}"),
-    });
+    }
+}
+
+fn words_of_restriction(Restrict { action, selection, .. }: &Restrict) -> String {
+    let named = selection.targets.iter().map(words_of_target);
     let issued = selection.issued_by.iter().map(|name| format!("what {name} issued"));
     let invites = if selection.open_invites { ", with open invites" } else { "" };
     let since =

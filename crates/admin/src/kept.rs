@@ -4,7 +4,7 @@ use postern_wire::{Hash, NetworkId, PublicKey, RequestId, SigningKey, Time, pb};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Request, Role};
+use crate::{FirstTargets, Request, Role};
 
 const KIND: &str = "kept-request";
 /// More than [`Request::words`] ever gives.
@@ -17,6 +17,7 @@ pub struct SignedRequest {
     /// By the operator's clock, in UTC.
     pub asked_at: Time,
     pub words: String,
+    pub first_targets: FirstTargets,
     pub role: Role,
     /// See [`Request::into_frames_once`].
     pub once: Option<RequestId>,
@@ -26,7 +27,8 @@ pub struct SignedRequest {
 
 impl SignedRequest {
     pub fn new(request: Request, once: Option<RequestId>, nonce: RequestId, asked_at: Time) -> Self {
-        Self { nonce, asked_at, words: request.words(), role: request.role(), once, request: Some(request) }
+        let (words, first_targets, role) = (request.words(), request.first_targets(), request.role());
+        Self { nonce, asked_at, words, first_targets, role, once, request: Some(request) }
     }
 
     /// No other key's request can have it.
@@ -46,7 +48,7 @@ impl SignedRequest {
         pb::KeptRequest { id, topic: topic.to_bytes(), signed: signed.into(), ..Default::default() }
     }
 
-    /// With the key that has signed it. Its words and its role are those of its request, if it has that.
+    /// With the key that has signed it. Its words, its targets and its role are those of its request, if it has that.
     pub fn verify(signed: &[u8], network: NetworkId) -> Option<(PublicKey, Self)> {
         let (key, rest) = signed.split_first_chunk().map(|(key, rest)| (PublicKey(*key), rest))?;
         let (signature, content) = rest.split_first_chunk::<64>()?;
@@ -54,7 +56,11 @@ impl SignedRequest {
         let mut this: Self = serde_json::from_slice(content).ok()?;
         if let Some(request) = &this.request {
             (this.words, this.role) = request.cuts_off().then(|| (request.words(), request.role()))?;
+            this.first_targets = request.first_targets();
         }
+        let FirstTargets { targets, has_more } = this.first_targets;
+        this.first_targets = FirstTargets::of(targets.into_iter());
+        this.first_targets.has_more |= has_more;
         (this.words.len() <= WORDS_BYTES_MAX && this.role.covers(Role::Revoker)).then_some((key, this))
     }
 }

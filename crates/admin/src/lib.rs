@@ -27,7 +27,7 @@ mod revocation;
 mod status;
 
 pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SignerCard, SkippedSigner};
-pub use cutoff::{ListSummary, utc_date};
+pub use cutoff::{FirstTargets, ListSummary, utc_date};
 pub use device::*;
 pub use error::{Cause, Error, ErrorKind, RowError};
 pub use exchange::{Exchange, Step};

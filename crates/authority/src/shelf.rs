@@ -40,7 +40,7 @@ impl Shelved {
         let id = Some(SignedRequest::id(asker, asked.nonce)).filter(|id| paper.id == id.0[..])?;
         let asked_at = (asked.asked_at + state.steps.utc_offset()).max(Time(paper.kept_at));
         let request = asked.request.map(|it| it.into_frame(asked.once).into());
-        let what = What { words: asked.words, role: asked.role, request };
+        let what = What { words: asked.words, first_targets: asked.first_targets, role: asked.role, request };
         let paper = pb::KeptRequest { asker: asker.to_bytes(), signed, sealed: Default::default(), ..paper };
         let operation = Operation { id, asker, asked_at, what, progress: Progress::Kept };
         Some(Self { operation, paper: Some(paper), is_upheld: false })

@@ -21,7 +21,7 @@ use super::tending::Tending;
 use super::timekeeping::Timekeeping;
 use super::turn::Turn;
 use crate::clock::Clock;
-use crate::state::{Change, Entry, State, backdating};
+use crate::state::{Change, Entry, Line, State};
 
 pub(crate) struct Reign {
     term: u64,
@@ -120,7 +120,7 @@ impl Reign {
     pub(super) fn note_backdating(&mut self, turn: &Turn) {
         let date = self.timekeeping.time(turn).late;
         if self.backdated_to.replace(date) != Some(date) {
-            self.log.propose(turn.now, vec![Change::Audit(backdating(date), None)]);
+            self.log.propose(turn.now, vec![Line::backdating(date).into()]);
         }
     }
 

@@ -4,13 +4,18 @@
 //! A paper's custodians need it at about the same time, so only the latest are kept, and only while relays are behind.
 //! A relay is sent each number once, so whatever must reach relays comes with a new one.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use postern_admin::limits::NAME_BYTES_MAX;
 use postern_wire::{DeviceId, GrantId, IdMap, Message, MissionTag, Time, pb};
 
-use super::admin::REOPENING_GAP;
 use crate::helpers::Helpers;
 use crate::state::{DeviceIndex, Grant, GrantIndex, Issue, Item, LONG_LIST, MissionIndex, Revocation, State};
+
+/// A sender gives up what it may have queued before a revocation. An edge opens again this long after that,
+/// so that one whose sense of time is no further behind gives up nothing that it sent after the opening.
+pub(crate) const REOPENING_GAP: Duration = Duration::from_secs(1);
 
 /// Papers are kept in pages of neighbouring numbers, and made in buffers of as many. One by one, sending a kept paper
 /// would miss the processor's cache five times.

@@ -8,11 +8,10 @@ use std::time::Duration;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{BootTime, GrantId, RequestId, Time, TimeBounds};
 
-use super::admin::issued_by::old_zones;
-use super::admin::roster::origins::earlier_grounds;
 use super::proposer::{Proposer, Ticket};
 use super::sweep::Sweep;
 use super::turn::{Turn, audit};
+use crate::state::released::zones;
 use crate::state::{
     ActId, Change, DeviceIndex, GrantIndex, Issue, Order, Rearrangement, State, UNKNOWN_OPERATOR, subjects,
 };
@@ -87,7 +86,7 @@ impl Work {
 /// Release 0.5.0 forgot that a membership was suspended once a roster left the name out.
 fn leavers_acts_left_unsuspended(state: &State) -> impl Iterator<Item = ActId> {
     let places = state.directory.leavings().reserved_while_suspended();
-    let issues = places.flat_map(|(device, mission)| earlier_grounds(state, device, mission).issues());
+    let issues = places.flat_map(|(device, mission)| state.earlier_grounds(device, mission).issues());
     issues.map(|it| state.act(it).id()).filter(|it| !state.directory.holds().acts.was_ever_suspended(it))
 }
 
@@ -157,7 +156,7 @@ impl Tending {
             return;
         }
         if !self.has_noted_old_zones {
-            let mut cards = old_zones::cards(state, |_| true);
+            let mut cards = zones::cards(state, |_| true);
             cards.truncate(CARDS_AN_ENTRY);
             if !cards.is_empty() {
                 self.proposal = log.propose(turn.now, vec![Change::SetAuthors(cards)]);

@@ -1,6 +1,5 @@
 //! What every part of the leader borrows from the node.
 
-use postern_admin::AuditEntry;
 use postern_wire::{BootTime, Entropy, LinkId, Network, PublicKey, RequestId, Service, Time, TimeBounds, pb};
 
 use crate::clock::Readings;
@@ -8,7 +7,7 @@ use crate::genesis::{Contact, Past};
 use crate::guide;
 use crate::nodes::Nodes;
 use crate::shelf::Shelf;
-use crate::state::{Change, Marks, State};
+use crate::state::{Change, Line, Marks, State, Verb};
 
 /// Work that needs no state, and would hold up checkpoints if a poll did it.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -87,15 +86,12 @@ pub(super) fn audit(
     subject: String,
     request: Option<RequestId>,
 ) -> Change {
-    let entry = AuditEntry {
-        at: rough_time(turn),
-        operator: format!("({by})"),
-        action: action.to_owned(),
-        subject,
-        reason: String::new(),
-        revocation: None,
-    };
-    Change::Audit(entry, request)
+    Line::of_network(rough_time(turn), by, Verb::Other, action, subject).of_revocation(request).into()
+}
+
+/// An entry for what the log has taken back from `by`.
+pub(super) fn adoption(turn: &Turn, by: &str, what: &str, subject: String) -> Line {
+    Line::of_network(rough_time(turn), by, Verb::Adopt, &format!("{} {what}", Verb::Adopt.words()), subject)
 }
 
 /// The leader may have no clock yet.

@@ -3,7 +3,7 @@
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Hash, PublicKey, RequestId, pb};
 
-use super::{REFUSED, State};
+use super::State;
 
 /// In place of a rank, once another change has come between two parts.
 const INTERRUPTED: u64 = 0;
@@ -37,13 +37,9 @@ impl State {
         }
     }
 
-    /// Backups and the like undo nothing.
     fn rank_of_last_change(&self) -> u64 {
-        self.audit.last_rank(|it| {
-            it.action != REFUSED
-                && !it.action.starts_with("authority ")
-                && !self.operators.named(&it.operator).is_empty()
-        })
+        let mut all = self.audit.ranked();
+        all.find(|(_, it)| it.verb.may_undo() && !it.keys(&self.operators).is_empty()).map_or(0, |it| it.0)
     }
 
     fn rank_reached(&self, attempt: RequestId) -> Option<u64> {

@@ -1,18 +1,19 @@
-//! The audit trail. Each entry has a card, so that relays can give it back after a restore.
+//! The audit trail: each record, and its words. Each entry has a card, so that relays can give it back after a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use postern_admin::AuditEntry;
 use postern_seal::NamesKey;
 use postern_wire::{Hash, Message, RequestId, Time, pb};
 use serde::{Deserialize, Serialize};
 
+use super::operators::Operators;
+use super::records::{Detail, Record, Verb};
+use super::released::sentences;
 use super::table::Table;
 
-/// The action of an entry for a request that has changed nothing.
-pub(crate) const REFUSED: &str = "refused";
-const BACKDATING: &str = "time unknown";
 const RANKS_A_MILLISECOND: u64 = 1024;
 /// Keeps numbers below 2^53, which JavaScript reads exactly.
 const NUMBERS_A_MILLISECOND: u64 = 1_000;
@@ -32,22 +33,70 @@ pub(super) struct Jumps {
     due_at: Option<u32>,
 }
 
+#[derive(Default)]
 pub(crate) struct Audit {
     pub(super) entries: Table<AuditEntry>,
+    /// By the same indexes.
+    pub(super) records: Table<Record>,
     pub(super) order: AuditOrder,
     pub(super) jumps: Jumps,
+    /// The indexes of the records that can have given a membership, by their dates.
+    givings: BTreeSet<(Time, u32)>,
+    /// See [`Self::was_surely_added_by_name`].
+    added_alone: BTreeMap<String, bool>,
 }
 
 impl Audit {
-    /// With their indexes.
-    pub(crate) fn newest_first(&self) -> impl Iterator<Item = (u32, &AuditEntry)> {
-        self.order.0.values().rev().map(|index| (*index, self.entry(*index)))
+    /// `None` if the parts do not fit each other.
+    pub(super) fn open(
+        entries: Table<AuditEntry>,
+        mut records: Table<Record>,
+        order: AuditOrder,
+        jumps: Jumps,
+    ) -> Option<Self> {
+        if records.len() == 0 {
+            entries.iter().for_each(|it| _ = records.push(sentences::record(it)));
+        }
+        let is_sound =
+            records.len() == entries.len() && order.0.values().all(|index| (*index as usize) < entries.len());
+        let mut this = Self { entries, records, order, jumps, ..Self::default() };
+        (0..this.records.len() as u32).for_each(|index| this.index(index));
+        is_sound.then_some(this)
     }
 
-    /// Of the newest such entry, or 0. Unlike its number, that outlasts a restore.
-    pub(super) fn last_rank(&self, is_meant: impl Fn(&AuditEntry) -> bool) -> u64 {
-        let mut all = self.order.0.iter().rev();
-        all.find(|(_, index)| is_meant(self.entry(**index))).map_or(0, |((rank, _), _)| *rank)
+    /// Returns its index. It has no place in the order yet.
+    pub(super) fn push(&mut self, record: Record, words: AuditEntry) -> u32 {
+        self.entries.push(words);
+        let index = self.records.push(record);
+        self.index(index);
+        index
+    }
+
+    fn index(&mut self, index: u32) {
+        let Record { at, verb, detail, .. } = &self.records[index];
+        self.givings.extend((verb.is_regrouping() || *verb == Verb::DeviceAdd).then_some((*at, index)));
+        if let Detail::Added(name) | Detail::AddedOrImported(name) = detail {
+            self.added_alone.insert(name.clone(), matches!(detail, Detail::Added(_)));
+        }
+    }
+
+    pub(super) fn givings_at(&self, at: Time) -> impl Iterator<Item = &Record> {
+        self.givings.range((at, 0)..=(at, u32::MAX)).map(|(_, index)| &self.records[*index])
+    }
+
+    /// `None` unless the name was logged as a `device add`.
+    pub(super) fn was_surely_added_by_name(&self, name: &str) -> Option<bool> {
+        self.added_alone.get(name).copied()
+    }
+
+    /// With their indexes.
+    pub(crate) fn newest_first(&self) -> impl Iterator<Item = (u32, &Record)> {
+        self.order.0.values().rev().map(|index| (*index, &self.records[*index]))
+    }
+
+    /// The newest first, each with its rank. Unlike its number, that outlasts a restore.
+    pub(super) fn ranked(&self) -> impl Iterator<Item = (u64, &Record)> {
+        self.order.0.iter().rev().map(|((rank, _), index)| (*rank, &self.records[*index]))
     }
 
     /// The indexes of the entries whose numbers are higher, in the order of those.
@@ -77,13 +126,13 @@ impl Audit {
         }
     }
 
-    pub(crate) fn entry(&self, index: u32) -> &AuditEntry {
-        &self.entries[index]
+    pub(crate) fn record(&self, index: u32) -> &Record {
+        &self.records[index]
     }
 
-    /// What was adopted comes where it was adopted.
-    pub(crate) fn as_logged(&self) -> impl Iterator<Item = &AuditEntry> {
-        self.entries.iter()
+    /// For people.
+    pub(crate) fn words(&self, index: u32) -> &AuditEntry {
+        &self.entries[index]
     }
 
     /// The earliest that any entry bears, or 0. Entries from before the network had a time bear none.
@@ -92,12 +141,12 @@ impl Audit {
     }
 
     /// The earliest date that an operator's act from `time` on can bear. It is earlier if the time was unknown then.
-    pub(crate) fn earliest_date_since(&self, time: Time) -> Time {
+    pub(crate) fn earliest_date_since(&self, operators: &Operators, time: Time) -> Time {
         let (mut earliest, mut last_act) = (time, None);
         for (_, entry) in self.newest_first().filter(|(_, entry)| entry.at < time) {
-            let is_backdating = entry.action == BACKDATING;
+            let is_backdating = entry.verb == Verb::Backdate;
             // Only operators' entries bear the authority's time. Others may go by wall clocks.
-            if !is_backdating && entry.operator.starts_with('(') {
+            if !is_backdating && entry.keys(operators).is_empty() {
                 continue;
             } else if last_act.is_some_and(|date| date != entry.at) {
                 break;
@@ -117,24 +166,30 @@ impl Audit {
         }
     }
 
-    pub(super) fn is_sound(&self) -> bool {
-        self.order.0.values().all(|index| (*index as usize) < self.entries.len())
-    }
-
     /// Puts an entry after all others. Returns the id and the dossier of its card.
     pub(super) fn rank_last(
         &mut self,
         index: u32,
         request: Option<RequestId>,
         by_operator: bool,
+        record: Bytes,
         names: &NamesKey,
     ) -> ([u8; 16], pb::AuditDossier) {
         let AuditEntry { at, operator, action, mut subject, reason, .. } = self.entries[index].clone();
         subject.truncate(subject.floor_char_boundary(SUBJECT_BYTES_MAX));
         let next = self.order.0.last_key_value().map_or(0, |((rank, _), _)| rank.saturating_add(1));
         let (rank, request) = (next.max(rank_at(at)), request.map(|it| it.to_bytes()).unwrap_or_default());
-        let dossier =
-            pb::AuditDossier { rank, at: at.0, operator, by_operator, action, subject, reason, request };
+        let dossier = pb::AuditDossier {
+            rank,
+            at: at.0,
+            operator,
+            by_operator,
+            action,
+            subject,
+            reason,
+            request,
+            record,
+        };
         let id = card_id(&dossier, names);
         Arc::make_mut(&mut self.order.0).insert((rank, id), index);
         (id, dossier)
@@ -142,35 +197,29 @@ impl Audit {
 
     /// A revocation says who made it and when. That stands in for its entry until the card is back.
     pub(super) fn stand_in(&mut self, request: RequestId, entry: AuditEntry) {
-        Arc::make_mut(&mut self.order.0).insert((rank_at(entry.at), request.0), self.entries.push(entry));
+        // A released snapshot has these too, and must give what a replay does.
+        let (rank, index) = (rank_at(entry.at), self.push(sentences::record(&entry), entry));
+        Arc::make_mut(&mut self.order.0).insert((rank, request.0), index);
     }
 
-    pub(super) fn adopt(&mut self, id: [u8; 16], dossier: &pb::AuditDossier, revocation: Option<u64>) {
+    /// Returns its record, unless that is one which no other log takes.
+    pub(super) fn adopt(
+        &mut self,
+        id: [u8; 16],
+        dossier: &pb::AuditDossier,
+        revocation: Option<u64>,
+    ) -> Option<&Record> {
         let pb::AuditDossier { rank, at, operator, action, subject, reason, .. } = dossier.clone();
+        let words = AuditEntry { at: Time(at), operator, action, subject, reason, revocation };
+        let record = postcard::from_bytes(&dossier.record).unwrap_or_else(|_| sentences::record(&words));
+        let index = (record.verb != Verb::Adopt).then(|| self.push(record, words))?;
         let order = Arc::make_mut(&mut self.order.0);
         if let Some(request) = RequestId::parse(&dossier.request).ok().filter(|_| dossier.by_operator) {
             order.remove(&(rank_at(Time(at)), request.0));
         }
-        let entry = AuditEntry { at: Time(at), operator, action, subject, reason, revocation };
-        order.insert((rank, id), self.entries.push(entry));
+        order.insert((rank, id), index);
+        Some(&self.records[index])
     }
-}
-
-/// Goes ahead of the acts that bear `date` because the time is unknown.
-pub(crate) fn backdating(date: Time) -> AuditEntry {
-    AuditEntry {
-        at: date,
-        operator: "(authority)".to_owned(),
-        action: BACKDATING.to_owned(),
-        subject: "changes bear this date until the time is known".to_owned(),
-        reason: String::new(),
-        revocation: None,
-    }
-}
-
-/// Such an entry tells what this log has believed, so it gets no card and no other log takes it.
-pub(super) fn is_adoption(dossier: &pb::AuditDossier) -> bool {
-    dossier.action.starts_with("adopt ")
 }
 
 fn rank_at(time: Time) -> u64 {

@@ -2,17 +2,17 @@
 //!
 //! It is stored only on keyless cards, so it outlasts a restore.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use postern_admin::AuditEntry;
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Time, pb};
 
 use super::State;
 use super::directory::{DeviceIndex, MissionIndex};
-use super::operators::{Issue, UNKNOWN_OPERATOR};
+use super::operators::Issue;
+use super::records::{Detail, Record, Setting};
 
 impl State {
     pub(crate) fn authors(&self) -> impl Iterator<Item = (&Of, Issue)> {
@@ -30,27 +30,40 @@ impl State {
     }
 
     fn once_filled(&self) -> impl Iterator<Item = MissionIndex> {
-        self.fillings().filter(|(.., is_named)| !is_named).map(|it| it.0)
+        self.fillings().filter(|(.., fills)| *fills).map(|it| it.0)
     }
 
-    /// Each `--members` in the audit trail, from the last, with whether it was `named`. A restore may bring an entry back
-    /// ahead of its rule, and then it does not count.
-    fn fillings(&self) -> impl Iterator<Item = (MissionIndex, &AuditEntry, bool)> {
-        let (missions, dates) = (self.directory.missions(), self.directory.dates());
-        let settings = self.audit.newest_first().map(|it| it.1).filter(|it| it.action == "mission set");
-        settings.flat_map(move |entry| {
-            entry.subject.split(" minutes, ").filter_map(move |deed| {
-                let (name, fill) = deed.rsplit_once(": members ")?;
-                let mission = missions.by_name(name)?;
-                let counts = dates.moment(entry.at) <= dates.moment(missions[mission].rule?.issue.at);
-                counts.then_some((mission, entry, fill.starts_with("named,")))
-            })
+    /// What earlier releases have set for each mission, the newest first.
+    fn old_settings(&self) -> impl Iterator<Item = (MissionIndex, &Record, &Setting)> {
+        self.audit.newest_first().flat_map(move |(_, record)| {
+            let settings = if let Detail::Rules(all) = &record.detail { &all[..] } else { &[] };
+            settings
+                .iter()
+                .filter_map(move |it| Some((self.directory.missions().by_name(&it.mission)?, record, it)))
         })
     }
 
-    pub(crate) fn issue_of_entry(&self, entry: &AuditEntry) -> Issue {
-        let by = self.operators.named(&entry.operator).first().copied().unwrap_or(UNKNOWN_OPERATOR);
-        Issue { by, at: entry.at }
+    /// Each `--members` among those, with whether it took anyone in. A restore may bring a record back ahead of its rule,
+    /// and then it does not count.
+    fn fillings(&self) -> impl Iterator<Item = (MissionIndex, &Record, bool)> {
+        let (missions, dates) = (self.directory.missions(), self.directory.dates());
+        self.old_settings().filter_map(move |(mission, record, setting)| {
+            let counts = dates.moment(record.at) <= dates.moment(missions[mission].rule?.issue.at);
+            counts.then_some((mission, record, setting.fills?))
+        })
+    }
+
+    /// For each rule whose card may not say so: the record that has last changed who may talk.
+    pub(crate) fn untraced_talks(&self) -> impl Iterator<Item = (MissionIndex, &Record)> {
+        let mut last = BTreeMap::<_, (_, _)>::new();
+        for (mission, record, Setting { talk, .. }) in Vec::from_iter(self.old_settings()).into_iter().rev() {
+            if last.get(&mission).is_none_or(|it| it.0 != *talk) {
+                last.insert(mission, (*talk, record));
+            }
+        }
+        let untraced =
+            last.into_iter().filter(|it| !self.is_talk_traced(&self.directory.missions()[it.0].name));
+        untraced.map(|(mission, (_, record))| (mission, record))
     }
 
     pub(crate) fn has_author_of_zone(&self, device: DeviceIndex) -> bool {
@@ -74,7 +87,7 @@ impl State {
 
     /// `--members` needs `--talk`. So if a restore has lost its entry, the last who said who may talk is the best guess.
     pub(super) fn note_inherited_fill(&mut self, mission: MissionIndex) {
-        let logged = self.fillings().find(|it| it.0 == mission).map(|it| self.issue_of_entry(it.1));
+        let logged = self.fillings().find(|it| it.0 == mission).map(|it| it.1.issue(&self.operators));
         let mission = self.directory.missions()[mission].clone();
         if let Some(issue) = logged.or(self.talk_issue(&mission.name)).or(mission.rule.map(|it| it.issue)) {
             self.note_fill(&mission.name, issue);

@@ -13,9 +13,10 @@ use super::directory::{
     Rule, RulePart, Setback,
 };
 use super::keys::NextKey;
-use super::marks::{Mark, Stamp};
 use super::operations::{Operation, Progress};
 use super::operators::{Issue, Operator, OperatorIndex};
+use super::records::Line;
+use super::released::marks::{Mark, Stamp};
 use super::revocations::Order;
 use super::roster::{Duty, Relay};
 use super::steps::Lag;
@@ -117,6 +118,7 @@ pub(crate) enum Change {
         signer: NewSigner,
         retire_older: bool,
     },
+    /// Only in released logs.
     Audit(AuditEntry, Option<RequestId>),
 
     /// What witnesses had and the log lacks. The leader has checked the signatures.
@@ -314,6 +316,13 @@ pub(crate) enum Change {
     ResumeDeliveries,
     /// Gives a card to the first operator or the root key, which the genesis has made without one.
     WitnessOperator(OperatorIndex),
+    Record(Line),
+}
+
+impl From<Line> for Change {
+    fn from(line: Line) -> Self {
+        Self::Record(line)
+    }
 }
 
 impl Change {

@@ -10,23 +10,32 @@ use postern_wire::pb::dossier::Kind;
 use postern_wire::{DeviceId, Hash, PublicKey, RelayId, RequestId, Time, pb};
 
 use super::State;
-use super::audit::is_adoption;
 use super::directory::{Rearrangement, Rule, Setback};
 use super::operators::{Issue, Operator, OperatorIndex};
+use super::records::{Line, Verb};
 use super::roster::{Duty, Relay};
 
 impl State {
-    pub(super) fn add_to_audit(&mut self, entry: &AuditEntry, request: Option<RequestId>) {
+    /// The card of a released log's entry has only its words.
+    pub(super) fn add_to_audit(&mut self, Line { record, words, request }: &Line, is_typed: bool) {
         let revocation = request.and_then(|request| self.revocations.number_of(request));
-        let index = self.audit.entries.push(AuditEntry { revocation, ..entry.clone() });
-        self.directory.sync_dates.take(&entry.action, entry.at);
-        self.witness_entry(index, request);
+        let index = self.audit.push(record.clone(), AuditEntry { revocation, ..words.clone() });
+        self.directory.sync_dates.take(record);
+        self.witness_entry(index, *request, is_typed);
     }
 
-    pub(super) fn witness_entry(&mut self, index: u32, request: Option<RequestId>) {
-        let by_operator = !self.operators.named(&self.audit.entries[index].operator).is_empty();
-        let (id, dossier) = self.audit.rank_last(index, request, by_operator, &self.keys.names);
-        if is_adoption(&dossier) {
+    pub(super) fn witness_entry(&mut self, index: u32, request: Option<RequestId>, is_typed: bool) {
+        let record = self.audit.record(index);
+        let (verb, by_operator) = (record.verb, !record.keys(&self.operators).is_empty());
+        let typed = is_typed.then(|| postcard::to_stdvec(record).expect("a record has known lengths"));
+        let (id, dossier) = self.audit.rank_last(
+            index,
+            request,
+            by_operator,
+            typed.unwrap_or_default().into(),
+            &self.keys.names,
+        );
+        if verb == Verb::Adopt {
             return;
         }
         // An entry never changes, so it has one revision.
@@ -279,13 +288,9 @@ impl State {
     }
 
     fn adopt_entry(&mut self, id: [u8; 16], dossier: &pb::AuditDossier) -> Option<()> {
-        if is_adoption(dossier) {
-            return None;
-        }
         let request = RequestId::parse(&dossier.request).ok();
         let revocation = request.and_then(|request| self.revocations.number_of(request));
-        self.directory.sync_dates.take(&dossier.action, Time(dossier.at));
-        self.audit.adopt(id, dossier, revocation);
+        self.directory.sync_dates.take(self.audit.adopt(id, dossier, revocation)?);
         if let Some(number) = revocation.filter(|_| dossier.by_operator) {
             self.revocations.set_reason(number, &dossier.reason);
         }

@@ -15,12 +15,13 @@ mod doubts;
 mod grounds;
 mod keyless_cards;
 mod keys;
-mod marks;
 mod measures;
 mod operations;
 mod operators;
+mod origins;
 mod people;
 mod plans;
+mod records;
 pub(crate) mod released;
 mod restore;
 mod restrict;
@@ -37,7 +38,6 @@ use postern_wire::{Floor, Hash, RelayId, Signable, Time, TimeBounds, pb};
 use serde::{Deserialize, Serialize};
 
 use audit::{Audit, AuditOrder};
-pub(crate) use audit::{REFUSED, backdating};
 pub(crate) use change::{Change, Entry};
 pub(crate) use clearances::Clearance;
 use clearances::Clearances;
@@ -48,11 +48,13 @@ pub(crate) use grounds::Grounds;
 pub(crate) use keyless_cards::commit_card_id;
 use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
-pub use marks::Marks;
 pub(crate) use measures::{describe, measure, subjects};
 use operations::Operations;
 pub(crate) use operations::{Hold, Operation, Outcome, Progress, What};
 pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
+pub(crate) use origins::Origin;
+pub(crate) use records::{Detail, GIVEN_UP, Line, Record, Verb};
+pub use released::marks::Marks;
 use restore::Restore;
 pub(crate) use restrict::closes;
 pub(crate) use revocations::{Order, Revocation};
@@ -94,6 +96,7 @@ pub(crate) struct State {
     /// Whether the grants of release 0.3.0 have been issued again where their senders are outsiders.
     has_marked_outsiders: bool,
     pub audit: Audit,
+    reserved_places: released::places::ReservedPlaces,
     pub touched: Touched,
     is_replaying_release: bool,
     pub restore: Restore,
@@ -173,6 +176,8 @@ pub(crate) struct Version6 {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Version7 {
     operations: Operations,
+    /// One for each entry of the audit trail. An earlier snapshot has none.
+    records: Table<Record>,
 }
 
 impl Image {
@@ -209,15 +214,15 @@ impl State {
         image.operators.limits = image.operator_limits;
         image.operators.reinstate_root();
         image.roster.newly_dropped = image.version_4.newly_dropped_witnesses;
+        let (order, jumps) = (image.audit_order, image.version_5.audit_jumps);
         let audit =
-            Audit { entries: image.audit, order: image.audit_order, jumps: image.version_5.audit_jumps };
-        audit.is_sound().then_some(()).ok_or(FormatError::Dangling)?;
+            Audit::open(image.audit, image.version_7.records, order, jumps).ok_or(FormatError::Dangling)?;
         let mut keys = Keys::open(image.keys, image.invite_epoch, image.next_key)?;
         keys.retire_before(image.roster.oldest_signer);
         let mut revocations = Revocations::open(image.revocations, image.recovered_revocations);
         revocations.testimony_parts = image.version_4.testimony_parts;
         let mut directory = Directory::open(image.directory, image.directory_additions, &keys.names);
-        audit.as_logged().for_each(|it| directory.sync_dates.take(&it.action, it.at));
+        audit.records.iter().for_each(|it| directory.sync_dates.take(it));
         directory.dates = image.version_4.dates;
         directory.versions_read = image.version_5.versions_read;
         directory.ruled_anew = image.version_5.ruled_anew;
@@ -248,6 +253,7 @@ impl State {
             has_tagged_grants: image.has_tagged_grants,
             has_marked_outsiders: image.version_4.has_marked_outsiders,
             audit,
+            reserved_places: Default::default(),
             touched,
             is_replaying_release: false,
             restore: image.restore,
@@ -295,7 +301,7 @@ impl State {
                 ruled_anew: self.directory.ruled_anew.clone(),
             },
             version_6: Version6 { arrivals: self.directory.arrivals.clone() },
-            version_7: Version7 { operations: self.operations.clone() },
+            version_7: Version7 { operations: self.operations.clone(), records: self.audit.records.clone() },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
@@ -342,6 +348,12 @@ impl State {
                 Change::Reopen { until, .. } => self.audit.note_reopening(*until),
                 _ => {}
             }
+        }
+        let is_adoption = |it: &Change| {
+            matches!(it, Change::AdoptCard(_) | Change::AdoptRevocation(_) | Change::KeepRevocations(..))
+        };
+        if version < 7 || entry.changes.iter().any(is_adoption) {
+            self.reserved_places = Default::default();
         }
         self.directory.is_replaying_release = false;
         self.directory.write_long_lists(&self.operators);
@@ -520,7 +532,11 @@ impl State {
                 keys.retire_before(*epoch);
                 roster.new_bulletin(lead.time.late);
             }
-            Change::Audit(entry, request) => self.add_to_audit(entry, *request),
+            Change::Record(line) => self.add_to_audit(line, true),
+            Change::Audit(words, request) => {
+                let record = released::sentences::record(words);
+                self.add_to_audit(&Line { record, words: words.clone(), request: *request }, false)
+            }
             Change::AdoptSigner(card) => keys.adopt(&card.0),
             Change::AdoptBulletin(bulletin) => {
                 roster.oldest_signer = roster.oldest_signer.max(bulletin.0.oldest_signer);

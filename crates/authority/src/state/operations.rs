@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_admin::{Request, Role};
+use postern_admin::{FirstTargets, Request, Role};
 use postern_wire::pb::dossier::Kind;
 use postern_wire::{Hash, PublicKey, RequestId, Time, pb};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,7 @@ pub(crate) struct Operation {
 pub(crate) struct What {
     /// For people. No decision reads them.
     pub words: String,
+    pub first_targets: FirstTargets,
     /// The least that may ask it.
     pub role: Role,
     /// As [`Request::into_frame`] gives it. Absent if it was too long to keep, or is from a mark of an earlier release.

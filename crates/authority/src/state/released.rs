@@ -3,6 +3,11 @@
 //! Every type that is named here is part of a released layout. Before one changes, copy its old definition into
 //! this file, and convert it in [`image`].
 
+pub(super) mod marks;
+pub(super) mod places;
+pub(super) mod sentences;
+pub(crate) mod zones;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -99,7 +104,7 @@ pub(super) fn upgrade(state: &mut State) {
     state.roster.relays.clone().keys().for_each(|relay| state.witness_relay(*relay));
     for index in 0..state.audit.entries.len() as u32 {
         let revocation = state.audit.entries[index].revocation.and_then(|it| state.revocations.get(it));
-        state.witness_entry(index, revocation.map(|it| it.request));
+        state.witness_entry(index, revocation.map(|it| it.request), false);
     }
 }
 
@@ -124,7 +129,7 @@ pub(super) fn change_of_version_1(state: &mut State, change: &Change) {
         Change::SetOperator(operator) => _ = state.operators.set(operator, &[]),
         Change::Audit(entry, request) => {
             let revocation = request.and_then(|request| state.revocations.number_of(request));
-            state.audit.entries.push(AuditEntry { revocation, ..entry.clone() });
+            state.audit.push(sentences::record(entry), AuditEntry { revocation, ..entry.clone() });
         }
         Change::Restrict(order) if state.revocations.number_of(order.request).is_none() => {
             state.append(order, state.sign_next(order))

@@ -33,6 +33,11 @@ pub(crate) fn closes(measure: &pb::Measure) -> bool {
 }
 
 impl State {
+    /// The date of the revocation with that number.
+    pub(crate) fn revoked_at(&self, number: u64) -> Option<Time> {
+        self.revocations.get(number).map(|it| self.directory.dates().moment(it.issue.at).at)
+    }
+
     pub(super) fn restrict(&mut self, order: &Order) {
         if self.revocations.number_of(order.request).is_some() {
             return;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::change::Change;
 use super::directory::{DeviceIndex, Directory, Grant, Rows};
 use super::operators::{Issue, OperatorIndex, Operators};
+use super::records::Record;
 
 /// A new phone gets grants too, but the devices at their far ends are not what its entry is about. And one
 /// roster has an entry each for its joiners, its corrections and its ids, often with the same time.
@@ -39,12 +40,13 @@ impl Touched {
 
     pub(crate) fn by<'a>(
         &'a self,
-        operators: &'a Operators,
-        (operator, at): (&'a str, Time),
+        operators: &Operators,
+        record: &Record,
         issued: Issued,
-    ) -> impl Iterator<Item = DeviceIndex> {
+    ) -> impl Iterator<Item = DeviceIndex> + use<'a> {
+        let (at, keys) = (record.at, record.keys(operators));
         let then = self.0.range((at, issued, OperatorIndex::MIN)..=(at, issued, OperatorIndex::MAX));
-        let own = then.filter(move |((.., by), _)| operators.name(*by) == operator);
+        let own = then.filter(move |((.., by), _)| keys.contains(by));
         own.flat_map(|(_, ranges)| ranges.iter().cloned().flatten())
     }
 

@@ -5,7 +5,7 @@ mod devices;
 mod grants;
 mod held_up;
 mod inspect;
-pub(super) mod issued_by;
+mod issued_by;
 mod missions;
 mod operators;
 pub(super) mod pending;
@@ -13,7 +13,7 @@ mod quarantine;
 mod relays;
 mod report;
 mod restrict;
-pub(super) mod roster;
+mod roster;
 mod session;
 mod status;
 mod upkeep;
@@ -32,8 +32,7 @@ use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
 use audit::refusals::{Refusal, Refusals};
 use held_up::Weighing;
-pub(super) use session::call::REOPENING_GAP;
-use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task};
+use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task, authorize};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
 use session::repeats::Attempt;
@@ -367,19 +366,4 @@ fn fail(turn: &mut Turn, link: LinkId, error: Error) {
 
 fn unknown_key() -> Error {
     Error::new(ErrorKind::Forbidden, "this key belongs to no operator of this network")
-}
-
-fn authorize(turn: &Turn, reign: &Reign, index: OperatorIndex, needed: Role) -> Result<(), Error> {
-    let operator = &turn.state.operators.all[index];
-    // By the early bound, so that a wrong wall clock cannot lock out those who could confirm the time.
-    let problem = if operator.revoked.is_some() {
-        "is revoked".to_owned()
-    } else if !operator.is_valid(reign.timekeeping().time(turn).early) {
-        "has expired".to_owned()
-    } else if !operator.role.covers(needed) {
-        format!("has the role {:?}, and this needs {needed:?}", operator.role).to_lowercase()
-    } else {
-        return Ok(());
-    };
-    Err(Error::new(ErrorKind::Forbidden, format!("operator {:?} {problem}", operator.name)))
 }

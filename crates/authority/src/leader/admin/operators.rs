@@ -11,7 +11,7 @@ use super::restrict::revocations;
 use super::roster::newcomers::NewMissions;
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
-use crate::state::{Change, Operator, OperatorIndex, ROOT_OPERATOR, State, measure};
+use crate::state::{Change, Operator, OperatorIndex, ROOT_OPERATOR, State, Verb, measure};
 
 const VALIDITY_MAX: Duration = Duration::from_secs(10 * 366 * 24 * 3600);
 
@@ -96,7 +96,7 @@ pub(super) fn add(call: &mut Call, add: AddOperator) -> Outcome {
     let name = operators.named(&name).first().map_or(name, |earlier| operators.name(*earlier).to_owned());
     let limit = if missions.is_empty() { String::new() } else { format!(" of {}", missions.join(", ")) };
     let audit =
-        call.audit("operator add", format!("{name} as {}{limit}", format!("{role:?}").to_lowercase()));
+        call.audit(Verb::OperatorAdd, format!("{name} as {}{limit}", format!("{role:?}").to_lowercase()));
     let operator = Operator { name, key, role, expires_at, added_by: call.operator, revoked: None };
     call.log(vec![Change::SetLimitedOperator(operator, missions), audit], move |call| {
         let index = call.state().operators.by_key(key).ok_or_else(super::unknown_key)?;
@@ -119,5 +119,5 @@ pub(super) fn revoke(call: &mut Call, name: &str, reason: String) -> Outcome {
     }
     live.iter().try_for_each(|index| check_not_last_admin(call, *index))?;
     let keys = measure(MeasureKind::RevokeOperator, live.iter().map(|index| operators.id(*index).0));
-    revocations::issue(call, keys, "operator revoke", name, reason)
+    revocations::issue(call, keys, Verb::OperatorRevoke, name, reason)
 }

@@ -4,25 +4,14 @@ mod rotation;
 
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Error, ErrorKind, Response};
+use postern_admin::{Error, ErrorKind, Response};
 use postern_wire::{Time, TimeBounds};
 
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use crate::clock::Clock;
-use crate::state::Change;
+use crate::state::{Change, Detail, Verb};
 pub(super) use rotation::rotate_signer;
-
-pub(super) const CONFIRMING: &str = "authority confirm-time";
-
-fn describe_step(seconds: i128) -> String {
-    format!("a step of {seconds} s")
-}
-
-/// Of an entry for [`CONFIRMING`].
-pub(super) fn has_moved_time(entry: &AuditEntry) -> bool {
-    entry.subject != describe_step(0)
-}
 
 pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     let unread =
@@ -46,7 +35,8 @@ pub(super) fn confirm_time(call: &mut Call, own: Time) -> Outcome {
     })?;
     let step = (i128::from(time.early.0) - i128::from(old.early.0)) / 1000;
     call.reign.set_clock(call.turn, clock);
-    let mut changes = vec![call.audit(CONFIRMING, describe_step(step))];
+    let line = call.line(Verb::ConfirmTime, format!("a step of {step} s"));
+    let mut changes = vec![line.with(if step == 0 { Detail::None } else { Detail::TimeStep }).into()];
     if !ahead.is_zero() {
         let (offset, founded_at) = (call.state().steps.utc_offset() + ahead, call.state().audit.first_date());
         changes.push(Change::SetUtcOffset { at: time.early + ahead, offset, founded_at });

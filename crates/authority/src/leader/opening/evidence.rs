@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, Hash, KeyRing, Message, RequestId, Signable, WireError, pb};
 
-use crate::leader::turn::{Turn, audit, rough_time};
+use crate::leader::turn::{Turn, adoption, audit, rough_time};
 use crate::proto::Proto;
 use crate::state::{Change, State};
 
@@ -106,7 +106,7 @@ pub(super) fn news_of_keys(
             Err(_) => break,
         }
         changes.push(Change::AdoptSigner(Proto(signed.clone())));
-        changes.push(audit(turn, by, "adopt key", format!("epoch {epoch}"), None));
+        changes.push(adoption(turn, by, "key", format!("epoch {epoch}")).into());
     }
     if let Some(signed) = &recalled.bulletin
         && let Ok(Some(bulletin)) = ring.take_bulletin(signed, &turn.state.roster.bulletin())
@@ -138,7 +138,7 @@ fn was_misled(state: &State, bulletin: &pb::Bulletin, checkpoint: &pb::Checkpoin
 }
 
 pub(super) fn audit_retirement(turn: &Turn, by: &str, oldest_signer: u32) -> Change {
-    audit(turn, by, "adopt retirement", format!("epochs before {oldest_signer}"), None)
+    adoption(turn, by, "retirement", format!("epochs before {oldest_signer}")).into()
 }
 
 pub(super) fn checkpoint_in(hello: &pb::RelayHello, ring: &KeyRing) -> Result<pb::Checkpoint, WireError> {
@@ -245,5 +245,5 @@ pub(super) fn audit_directory(turn: &Turn, changes: &[Change]) -> Change {
     let counts =
         counts.iter().filter(|(_, count)| *count > 0).map(|(what, count)| format!("{what}: {count}"));
     let parts: Vec<_> = names.into_iter().chain(counts).collect();
-    audit(turn, "relays", "adopt directory", parts.join(", "), None)
+    adoption(turn, "relays", "directory", parts.join(", ")).into()
 }

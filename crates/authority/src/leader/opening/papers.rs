@@ -9,7 +9,7 @@ use postern_wire::{COMMON, Signable, pb};
 
 use super::evidence::{audit_directory, believe};
 use crate::leader::proposer::{Proposer, Ticket};
-use crate::leader::turn::{Turn, audit, rough_time};
+use crate::leader::turn::{Turn, adoption, rough_time};
 use crate::proto::Proto;
 use crate::state::{Change, Clearance, State};
 
@@ -72,13 +72,9 @@ impl Papers {
             changes.push(Change::SkipNumbers { checkpoint: 0, directory: std::mem::take(&mut self.highest) });
         }
         if self.bulletin.number > state.roster.bulletin_number {
-            changes.push(audit(
-                turn,
-                "relays",
-                "adopt bulletin",
-                format!("number {}", self.bulletin.number),
-                None,
-            ));
+            changes.push(
+                adoption(turn, "relays", "bulletin", format!("number {}", self.bulletin.number)).into(),
+            );
             changes.push(Change::AdoptBulletin(Proto(std::mem::take(&mut self.bulletin))));
         }
         changes.extend(

@@ -26,7 +26,7 @@ use super::papers::Papers;
 use crate::UNCOMMITTED_CHECKPOINTS_MAX;
 use crate::leader::proposer::{Proposer, Ticket};
 use crate::leader::tracker::settled_at;
-use crate::leader::turn::{Turn, audit};
+use crate::leader::turn::{Turn, adoption, audit};
 use crate::proto::Proto;
 use crate::state::{Change, Duty, Revocation, State, closes, commit_card_id, describe, relay_id};
 
@@ -285,7 +285,7 @@ impl Restoring {
         } else if effective_epoch > roster.effective_epoch && self.offered.is_none() {
             // This releases the leader from hearing relays that have been replaced.
             let audit =
-                audit(turn, "relays", "adopt placement in effect", format!("epoch {effective_epoch}"), None);
+                adoption(turn, "relays", "placement in effect", format!("epoch {effective_epoch}")).into();
             vec![Change::AdoptEffectiveEpoch(effective_epoch), audit]
         } else {
             return false;
@@ -303,7 +303,7 @@ impl Restoring {
     pub(super) fn take_offer_if(&mut self, turn: &Turn, is_vouched: bool) -> Option<Vec<Change>> {
         let ((_, epoch), by, signed) = self.offered.take_if(|_| is_vouched)?;
         self.waits_since = turn.now;
-        let audit = audit(turn, &by, "adopt placement", format!("epoch {epoch}"), None);
+        let audit = adoption(turn, &by, "placement", format!("epoch {epoch}")).into();
         Some(vec![evidence::believe(turn, signed.signer), Change::Place(Proto(signed)), audit])
     }
 
@@ -387,7 +387,7 @@ impl Restoring {
         let mut entries: Vec<Vec<Change>> = Vec::new();
         for (request, by, signed) in &all[kept..] {
             tracing::warn!(%request, "adopting a revocation that a relay has and the log lacks");
-            let audit = audit(turn, by, "adopt revocation", describe(signed), Some(*request));
+            let audit = adoption(turn, by, "revocation", describe(signed)).of_revocation(*request).into();
             // The hash chain may be all that has proven it.
             let signed = state.keys.sign_again::<pb::Revocation>(signed);
             entries.push(vec![Change::AdoptRevocation(Proto(signed)), audit]);

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 
 use postern_wire::Time;
 
+use crate::state::records::{Record, Verb};
+
 /// For each date, whether only a sync can have taken anyone out then.
 #[derive(Default)]
 pub(crate) struct SyncDates(BTreeMap<Time, bool>);
 
 impl SyncDates {
-    /// For each entry of the audit trail, in any order.
-    pub(in crate::state) fn take(&mut self, action: &str, at: Time) {
-        match action {
-            "device sync" => _ = self.0.entry(at).or_insert(true),
-            "mission leave" | "mission move" => _ = self.0.insert(at, false),
+    /// In any order.
+    pub(in crate::state) fn take(&mut self, record: &Record) {
+        match record.verb {
+            Verb::DeviceSync => _ = self.0.entry(record.at).or_insert(true),
+            Verb::MissionLeave | Verb::MissionMove => _ = self.0.insert(record.at, false),
             _ => {}
         }
     }

@@ -9,66 +9,20 @@ use postern_admin::{AuditEntry, AuditLine, AuditQuery, NodeRequest, Response};
 use postern_names::is_same_name;
 use postern_wire::pb;
 
-use super::restrict::names::{self, NAMES_IN_A_ROW};
+use super::restrict::names::{self, BEFORE_MISSIONS, NAMES_IN_A_ROW};
 use super::restrict::selection::key_revoked_at;
 use super::session::call::{Call, Outcome, Step, done};
 use super::session::check;
-use crate::state::{Change, DeviceIndex, GivenTime, Issued, State};
+use crate::state::{DeviceIndex, GivenTime, Issued, State, Verb};
 use finder::Finder;
 use search::Search;
 
 /// In a subject, a device's name comes first, or after one of these.
 const BEFORE_NAMES: [&str; 3] = [", ", ": ", " to "];
 
-/// Parts a logged subject from its devices' missions. No name has one.
-const BEFORE_MISSIONS: char = '\t';
-
-/// Gives each revocation's entry the missions that its devices are in now, since they may move on.
-pub(crate) fn note_missions(state: &State, changes: &mut [Change]) {
-    let mut noted = None;
-    for change in changes {
-        match change {
-            Change::Restrict(order)
-            | Change::Release(order)
-            | Change::SyncGrants { order, .. }
-            | Change::RearrangeAndFill { order, .. }
-                if !order.measures.is_empty() =>
-            {
-                let measures = Vec::from_iter(order.measures.iter().map(|it| it.0.clone()));
-                noted = Some((order.request, names::missions(state, &measures)));
-            }
-            Change::Audit(entry, Some(request)) if !is_regrouping(entry) => {
-                let names = noted.as_ref().filter(|it| it.0 == *request).map(|it| it.1.to_string());
-                entry.subject += &format!("{BEFORE_MISSIONS}{}", names.unwrap_or_default());
-            }
-            _ => {}
-        }
-    }
-}
-
-/// Releases before 0.6.0 logged parts of an import as `device add` and `mission join`, and kept no author of its zones.
-/// This tells later entries from those.
-pub(crate) fn mark_as_exact(changes: &mut [Change]) {
-    for change in changes {
-        if let Change::Audit(entry, _) = change
-            && ["device add", "device import", "device sync", "mission join"].contains(&&*entry.action)
-        {
-            entry.subject.push(BEFORE_MISSIONS);
-        }
-    }
-}
-
-pub(crate) fn is_exact(entry: &AuditEntry) -> bool {
-    entry.subject.contains(BEFORE_MISSIONS)
-}
-
-pub(crate) fn plain_subject(entry: &AuditEntry) -> &str {
-    entry.subject.trim_end_matches(BEFORE_MISSIONS)
-}
-
 /// The entry without its missions, and those. Releases before 0.6.0 logged none.
 fn read(state: &State, index: u32) -> (AuditEntry, Option<&str>) {
-    let logged = state.audit.entry(index);
+    let logged = state.audit.words(index);
     let parts = logged.subject.split_once(BEFORE_MISSIONS);
     let (subject, missions) = parts.filter(|it| it.1.is_empty() || it.1.starts_with(" (in ")).unzip();
     (AuditEntry { subject: subject.unwrap_or(&logged.subject).to_owned(), ..logged.clone() }, missions)
@@ -83,7 +37,7 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));
     if let Some(name) = &operator
         && state.operators.named(name).is_empty()
-        && !state.audit.as_logged().any(is_own)
+        && !state.audit.newest_first().any(|it| is_own(state.audit.words(it.0)))
     {
         return Err(check::not_found("operator", name));
     }
@@ -92,7 +46,7 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
         None => state.audit.newest_first().map(|(index, _)| index).collect(),
     };
     wanted.retain(|index| {
-        let entry = state.audit.entry(*index);
+        let entry = state.audit.words(*index);
         since.is_none_or(|at| entry.at >= at) && is_own(entry)
     });
     finder::find(call, search, wanted, is_found, move |call, finder, found| {
@@ -103,18 +57,18 @@ pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
 fn is_found(state: &State, finder: &Finder, index: &u32) -> bool {
     let (entry, missions) = &read(state, *index);
     let (named, rest) = read_subject(state, finder, entry);
-    let measures = measures(state, entry);
+    let measures = measures(state, *index);
     let since = missions.is_none().then(|| names::missions_since(state, finder, &measures, entry.at));
     let texts = [&*entry.operator, &entry.action, &entry.reason, missions.unwrap_or_default()]
         .into_iter()
         .chain(rest)
         .chain(since.flatten().into_iter().flatten());
-    names::is_found(state, finder, &measures, texts, named.into_iter().chain(touched(state, entry)))
+    names::is_found(state, finder, &measures, texts, named.into_iter().chain(touched(state, *index)))
 }
 
 fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
     let (mut entry, missions) = read(state, index);
-    let measures = measures(state, &entry);
+    let measures = measures(state, index);
     let mut names = names::names(state, &measures, finder, NAMES_IN_A_ROW);
     let since = missions.is_none().then(|| names::missions_since(state, finder, &measures, entry.at));
     let since = since.flatten().map(|all| names::then_or_since(all, names.count));
@@ -131,7 +85,7 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
         let (named, _) = read_subject(state, finder, &entry);
         let devices = state.directory.devices();
         let hits =
-            touched(state, &entry).filter(|it| finder.is_hit(*it) && !named.contains(&devices.holder(*it)));
+            touched(state, index).filter(|it| finder.is_hit(*it) && !named.contains(&devices.holder(*it)));
         let hits: Vec<_> = hits.take(NAMES_IN_A_ROW).map(|device| &*devices[device].name).collect();
         if !hits.is_empty() {
             entry.subject += &format!("; they include {}", hits.join(", "));
@@ -140,16 +94,10 @@ fn describe(state: &State, finder: &Finder, index: u32) -> AuditLine {
     AuditLine { number: state.audit.number(index), entry }
 }
 
-/// These name their devices themselves, in several entries that share one revocation.
-pub(crate) fn is_regrouping(entry: &AuditEntry) -> bool {
-    ["mission join", "mission leave", "mission move", "device sync", "device import"]
-        .contains(&&*entry.action)
-}
-
-fn measures(state: &State, entry: &AuditEntry) -> Vec<pb::Measure> {
-    let revocation =
-        entry.revocation.filter(|_| !is_regrouping(entry)).and_then(|number| state.revocations.get(number));
-    revocation.map_or_else(Vec::new, |it| it.measures())
+fn measures(state: &State, index: u32) -> Vec<pb::Measure> {
+    let number =
+        state.audit.words(index).revocation.filter(|_| !state.audit.record(index).verb.is_regrouping());
+    number.and_then(|it| state.revocations.get(it)).map_or_else(Vec::new, |it| it.measures())
 }
 
 fn is_count(entry: &AuditEntry) -> bool {
@@ -157,7 +105,8 @@ fn is_count(entry: &AuditEntry) -> bool {
 }
 
 /// The devices of an entry that only counts them, such as `40000 devices`.
-fn touched<'a>(state: &'a State, entry: &'a AuditEntry) -> impl Iterator<Item = DeviceIndex> {
+fn touched(state: &State, index: u32) -> impl Iterator<Item = DeviceIndex> {
+    let (entry, record) = (state.audit.words(index), state.audit.record(index));
     let noun = entry.subject.split([' ', ':']).nth(1).unwrap_or_default();
     let issued: &[_] = match (entry.action.split(' ').next(), noun) {
         _ if entry.revocation.is_some() || !is_count(entry) => &[],
@@ -168,7 +117,7 @@ fn touched<'a>(state: &'a State, entry: &'a AuditEntry) -> impl Iterator<Item = 
         (Some("grant"), _) => &[Issued::Grants],
         _ => &[],
     };
-    issued.iter().flat_map(|it| state.touched.by(&state.operators, (&entry.operator, entry.at), *it))
+    issued.iter().flat_map(move |it| state.touched.by(&state.operators, record, *it))
 }
 
 /// The devices that a subject such as `ana to ben` or `ana joins ridge, ben leaves dam` names, and the texts
@@ -212,12 +161,12 @@ pub(super) fn pass_to_node(call: &mut Call, request: NodeRequest) -> Outcome {
         NodeRequest::List | NodeRequest::Replace { only_checks: true, .. } => {}
         // Ahead of the deed, so that no replacement goes unrecorded.
         NodeRequest::Replace { zone, address, key, .. } => {
-            let audit = call.audit("authority replace", format!("{zone:.128} at {address:.260}, key {key}"));
+            let audit = call.audit(Verb::ReplaceNode, format!("{zone:.128} at {address:.260}, key {key}"));
             return call.log(vec![audit], |call| call.confirm(|_| Ok(Step::ToNode(request))));
         }
         // It changes nothing, and must work while relays are down.
         NodeRequest::Backup => {
-            let audit = call.audit("authority backup", String::new());
+            let audit = call.audit(Verb::Backup, String::new());
             call.reign.log.propose(call.turn.now, vec![audit]);
         }
     }

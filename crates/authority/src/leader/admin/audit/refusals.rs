@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Error};
+use postern_admin::Error;
 use postern_wire::BootTime;
 
 use crate::leader::admin::session::check;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
-use crate::state::{Change, OperatorIndex, REFUSED};
+use crate::state::{Issue, Line, OperatorIndex, Verb};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 const NAMED_AN_HOUR: usize = 20;
@@ -52,16 +52,15 @@ impl Refusals {
         if !reign.opening().is_open() || reign.lacks_time() {
             return;
         }
-        let mut note = |operator, subject, reason| {
+        let mut note = |by, subject, reason: &str| {
             let at = turn.state.directory.dates().fresh(reign.timekeeping().time(turn).late);
-            let (operator, action) = (turn.state.operators.name(operator).to_owned(), REFUSED.to_owned());
-            let entry = AuditEntry { at, operator, action, subject, reason, revocation: None };
-            reign.log.send_along(Change::Audit(entry, None));
+            let line = Line::new(&turn.state.operators, Issue { by, at }, Verb::Refused, subject);
+            reign.log.send_along(line.because(reason).into());
         };
         for ((operator, _), hour) in self.0.extract_if(.., |_, hour| hour.end <= turn.now) {
             if hour.unnamed > 0 {
                 let subject = format!("{} in the last hour", check::count(hour.unnamed, "more request"));
-                note(operator, subject, String::new());
+                note(operator, subject, "");
             }
         }
         for (operator, Refusal { subject, reason, is_key_valid }) in new {
@@ -72,7 +71,7 @@ impl Refusals {
             });
             if hour.named < if is_key_valid { NAMED_AN_HOUR } else { 1 } {
                 hour.named += 1;
-                note(operator, subject, reason);
+                note(operator, subject, &reason);
             } else {
                 hour.unnamed += 1;
             }

@@ -6,8 +6,9 @@ pub(super) mod lost;
 pub(super) mod replace;
 mod rezoning;
 pub(super) mod spelling;
+pub(super) mod zones;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use postern_admin::limits::{
     FRAME_ROWS_MAX, INVITE_VALIDITY_DEFAULT, INVITE_VALIDITY_MAX, LISTED_MAX, ROWS_MAX,
 };
 use postern_admin::{AddDevices, DeviceInvite, DeviceRow, DevicesAdded, Error, LeftOut, Reply, Response};
-use postern_names::{is_same_name, name_key};
+use postern_names::name_key;
 use postern_wire::{Time, pb};
 
 use super::missions::members::Regrouping;
@@ -28,7 +29,8 @@ use super::session::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::session::check::{self, Faults};
 use super::session::repeats::is_answered;
 use super::session::scope::Scope;
-use crate::state::{Change, Device, DeviceIndex, NewDevice, Part, State};
+use crate::state::{Change, Detail, Device, DeviceIndex, NewDevice, Part, State, Verb};
+pub(super) use zones::Zones;
 
 /// More names would hold a checkpoint up, and touch nearly every partition anyway.
 const LOOK_UPS_MAX: usize = 50_000;
@@ -130,33 +132,6 @@ impl DeviceRows {
     }
 }
 
-pub(super) struct Zones<'a>(BTreeSet<&'a str>);
-
-impl<'a> Zones<'a> {
-    /// Those of the relays. Until there are relays in three, those of the authority's nodes too.
-    pub(super) fn of(state: &'a State) -> Self {
-        let relays = state.roster.relays.values().filter(|relay| !relay.is_gone()).map(|relay| &*relay.zone);
-        let mut zones: BTreeSet<_> =
-            relays.chain(state.roster.custodians(0).map(|card| &*card.zone)).collect();
-        if zones.len() < state.roster.authorities.len() {
-            zones.extend(state.roster.authorities.iter().map(|node| &*node.zone));
-        }
-        Self(zones)
-    }
-
-    /// A device finds its nearest relay by this exact text.
-    pub(super) fn spell<'b>(&'b self, given: &'b str) -> Result<&'b str, Error> {
-        check::optional_name("zone", given)?;
-        if given.is_empty() || self.0.contains(given) {
-            return Ok(given);
-        }
-        self.0.iter().copied().find(|zone| is_same_name(zone, given)).ok_or_else(|| {
-            let known = self.0.iter().copied().collect::<Vec<_>>().join(", ");
-            check::bad_input(format!("there is no zone named {given:?}; this network has {known}"))
-        })
-    }
-}
-
 fn holder<'a>(state: &'a State, name: &str) -> Option<&'a Device> {
     state.directory.devices().by_name(name).map(|index| &state.directory.devices()[index])
 }
@@ -225,10 +200,16 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
     let audit = match &[&new[..], &repairs].concat()[..] {
         [] => Vec::new(),
-        [only] if add.corrects_nothing => vec![call.audit("device add", only.name.to_string())],
-        [only] if corrected == 0 => vec![call.audit("device import", only.name.to_string())],
+        [only] if add.corrects_nothing => {
+            vec![
+                call.line(Verb::DeviceAdd, only.name.to_string())
+                    .with(Detail::Added(only.name.to_string()))
+                    .into(),
+            ]
+        }
+        [only] if corrected == 0 => vec![call.audit(Verb::DeviceImport, only.name.to_string())],
         all => vec![call.audit(
-            "device import",
+            Verb::DeviceImport,
             format!("{}: {}", check::count(all.len(), "device"), names::of_import(all)),
         )],
     };
@@ -245,7 +226,7 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
             })
         };
         rezoning::log(call, moved, move |call| {
-            people.log(call, ("device import", invite_expiry), move |_| {
+            people.log(call, (Verb::DeviceImport, invite_expiry), move |_| {
                 newcomers.issue(repairs, invite_expiry, audit, finish)
             })
         })
@@ -327,7 +308,7 @@ pub(super) fn reinvite(call: &mut Call, name: &str, valid_ms: Option<u64>) -> Ou
     }
     let changes = vec![
         Change::Reinvite { device: index, issue: call.issue(), expires_at },
-        call.audit("device invite", call.state().directory.devices()[index].name.to_string()),
+        call.audit(Verb::DeviceInvite, call.state().directory.devices()[index].name.to_string()),
     ];
     let partition = call.state().directory.devices()[index].partition;
     let answer = move |call: &mut Call| {

@@ -12,10 +12,11 @@ use super::listing;
 use crate::leader::admin::devices::{hand_out_invites, invite, invite_expiry};
 use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
-use crate::leader::admin::session::call::{Call, Outcome, REOPENING_GAP, done, when};
+use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_unfinished;
-use crate::state::{Change, DeviceIndex, Issue, measure};
+use crate::leader::signatures::REOPENING_GAP;
+use crate::state::{Change, DeviceIndex, Issue, Verb, measure};
 
 /// Each takes its grants along, and one entry must not hold a checkpoint up.
 const DEVICES_AN_ENTRY: usize = 100;
@@ -99,7 +100,7 @@ pub(crate) fn one(
         measures.extend(is_broken.then(|| release_all(call, old)).transpose()?);
         releases = measures.get(1).is_some_and(|release| !release.subjects.is_empty());
         let subject = if is_broken { format!("{name}, whose phone is broken") } else { name };
-        changes = call.order(request, measures, "device replace", subject, reason);
+        changes = call.order(request, measures, Verb::DeviceReplace, subject, reason);
         changes.push(Change::Replace {
             old,
             new,
@@ -198,7 +199,7 @@ pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
         return hand_out_invites(call, names, added);
     };
     check_unfinished(call, request)?;
-    let audit = call.audit_with_reason("device replace", check::count(left.len(), "device"), reason);
+    let audit = call.line(Verb::DeviceReplace, check::count(left.len(), "device")).because(reason).into();
     Batch { request, issue: call.issue(), left, last_revocation, names, added }.go_on(call, vec![audit])
 }
 

@@ -10,7 +10,7 @@ use crate::leader::admin::missions::rules;
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::lanes::Lane;
-use crate::state::DeviceIndex;
+use crate::state::{DeviceIndex, Verb};
 
 /// Enough to wait out a silent relay's lease.
 const COMMIT_WAIT: Duration = Duration::from_secs(20);
@@ -48,7 +48,7 @@ pub(super) fn log(
     if moved.is_empty() {
         return then(call);
     }
-    members::log(call, moved, ("device import", ""), |call, _| {
+    members::log(call, moved, (Verb::DeviceImport, ""), |call, _| {
         call.leave_lane();
         then(call)
     })

@@ -26,7 +26,7 @@ use super::session::custodians::{Mail, ask_custodians, waiting_on};
 use super::session::import::{BATCH_ROWS, import};
 use super::session::repeats::is_answered;
 use crate::leader::lanes::Lane;
-use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State};
+use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State, Verb};
 use overtaken::Planned;
 use reopening::{Manner, Reopening};
 
@@ -423,7 +423,7 @@ impl Plan {
         let directory = &call.state().directory;
         let granted =
             self.new.iter().filter_map(|it| directory.edges().latest_grant(it.new.sender, it.new.recipient));
-        super::held_up::check_list_undoes_nothing(call, &[], granted)?;
+        super::held_up::lists::check_list_undoes_nothing(call, &[], granted)?;
         call.so_far
             .losses
             .iter_mut()
@@ -471,8 +471,8 @@ impl Plan {
         let mut changes = match (&new[..], added.changes.first()) {
             _ if self.again.is_some() => Vec::new(),
             ([], _) => Vec::new(),
-            ([_], Some(only)) => vec![call.audit("grant add", format!("{} to {}", only.from, only.to))],
-            (all, _) => vec![call.audit("grant import", check::count(all.len(), "edge"))],
+            ([_], Some(only)) => vec![call.audit(Verb::GrantAdd, format!("{} to {}", only.from, only.to))],
+            (all, _) => vec![call.audit(Verb::GrantImport, check::count(all.len(), "edge"))],
         };
         added.changes.splice(..0, withdrawals);
         if self.dry_run {
@@ -488,7 +488,7 @@ impl Plan {
             let (subject, order) =
                 (check::count(cuts.len(), "edge"), call.bare_order(request, Vec::new(), reason));
             changes.push(Change::SyncGrants { cuts, order, now: call.time().early });
-            changes.push(call.audit_of_revocation(request, "grant sync", subject, reason));
+            changes.push(call.audit_of_revocation(request, Verb::GrantSync, subject, reason));
         }
         if let Some(ahead) = self.ahead {
             add_cuts(&mut added, ahead);
@@ -509,7 +509,7 @@ impl Plan {
         if !cuts.is_empty() {
             let (request, reason) = (RequestId(call.turn.entropy.bytes()), "granted again for less long");
             let audit =
-                call.audit_of_revocation(request, "shorten", check::count(cuts.len(), "edge"), reason);
+                call.audit_of_revocation(request, Verb::Shorten, check::count(cuts.len(), "edge"), reason);
             let (order, now) = (call.bare_order(request, Vec::new(), reason), call.time().early);
             changes.extend([Change::SyncGrants { cuts, order, now }, audit]);
         }

@@ -16,7 +16,7 @@ use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
 use crate::leader::proposer::Ticket;
 use crate::leader::tending::RENEWALS_AN_ENTRY;
-use crate::state::{Change, GrantIndex, Issue, Part, State};
+use crate::state::{Change, GrantIndex, Issue, Part, State, Verb};
 
 /// A few milliseconds of look-ups.
 const GRANTS_A_STEP: GrantIndex = 16_384;
@@ -81,7 +81,7 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
         }
         check_room(call, || chosen.len() * size_of::<GrantIndex>())?;
         let (left, last_sync) = (std::mem::take(&mut chosen), call.reign.lanes.last_sync());
-        let audit = Some(call.audit("grant renew", subject));
+        let audit = Some(call.audit(Verb::GrantRenew, subject));
         Renewal { left, issue: call.issue(), last_sync, audit, answer }
             .log(call, move |call, it, _| finish(call, it.answer))
     })
@@ -118,7 +118,7 @@ impl Job for Renewal {
     const LANE_OF_A_PART: Option<Lane> = Some(Lane::Grants);
 
     fn action(&self) -> &'static str {
-        "grant renew"
+        Verb::GrantRenew.words()
     }
 
     fn left(&self) -> usize {

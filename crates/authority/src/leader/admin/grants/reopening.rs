@@ -5,7 +5,7 @@ use postern_wire::RequestId;
 
 use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
-use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement, State};
+use crate::state::{Change, DeviceIndex, GrantIndex, Rearrangement, State, Verb};
 
 type Ends = (DeviceIndex, DeviceIndex);
 
@@ -91,6 +91,6 @@ impl Reopening {
             true => Change::Rearrange { change, order, now },
             false => Change::Relist { change, order, now },
         };
-        vec![change, call.audit_of_revocation(request, "reopen", check::count(edges, "edge"), reason)]
+        vec![change, call.audit_of_revocation(request, Verb::Reopen, check::count(edges, "edge"), reason)]
     }
 }

@@ -1,7 +1,7 @@
 //! Ends operations that are held up, and the wait after a restore.
 
 use postern_admin::limits::LISTED_MAX;
-use postern_admin::{AuditEntry, Error, ErrorKind, HeldUp, Response, Role, SignedRequest};
+use postern_admin::{Error, ErrorKind, HeldUp, Response, Role, SignedRequest};
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant};
 use postern_wire::{RequestId, Time, pb};
 
@@ -10,12 +10,10 @@ use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
 use crate::leader::turn::audit;
 use crate::state::{
-    self, Change, Hold, Issue, Operation, OperatorIndex, Order, Progress, State, UNKNOWN_OPERATOR, What,
-    measure,
+    self, Change, Detail, GIVEN_UP, Hold, Issue, Operation, OperatorIndex, Order, Progress, State,
+    UNKNOWN_OPERATOR, Verb, What, measure,
 };
 
-const GIVING_UP: &str = "authority resume-deliveries";
-const WITHOUT: &str = "without: ";
 /// Stands for the wait after a restore, among the operations that are held up.
 const RESTORE: RequestId = RequestId(*b"postern/restored");
 const RESTORE_WORDS: &str = "whatever was asked before the restore, and is lost with the nodes' data";
@@ -44,7 +42,7 @@ fn lifting(call: &mut Call, operation: &Operation, by: Option<OperatorIndex>) ->
     let (request, subject) = (RequestId(call.turn.entropy.bytes()), describe(call.state(), operation));
     let order = order(call, request, resumptions.into(), &format!("no longer held for {subject}"), by);
     let entry = match by {
-        Some(_) => call.audit_of_revocation(request, "end hold", subject, ""),
+        Some(_) => call.audit_of_revocation(request, Verb::EndHold, subject, ""),
         None => audit(call.turn, "authority", "end hold", subject, Some(request)),
     };
     vec![Change::Restrict(order), entry]
@@ -94,7 +92,12 @@ pub(crate) fn note_served(nonce: RequestId) -> Outcome {
             Some(operation) => end(call, operation, outcome, Some(call.operator)),
             None if state.end_of(id).is_some() => Vec::new(),
             None => {
-                let what = What { words: String::new(), role: Role::Revoker, request: None };
+                let what = What {
+                    words: String::new(),
+                    first_targets: Default::default(),
+                    role: Role::Revoker,
+                    request: None,
+                };
                 vec![Change::SetOperation(Operation {
                     id,
                     asker,
@@ -122,13 +125,15 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Result<Vec<Change>, Error> 
     let is_full_admin = caller.role == Role::Admin && state.operators.missions(call.operator).is_empty();
     let ends_restore = state.operations.await_resumption && agreed.contains(&RESTORE);
     if ends_restore && is_full_admin {
-        changes.extend([Change::ResumeDeliveries, call.audit(GIVING_UP, "after a restore".into())]);
+        changes
+            .extend([Change::ResumeDeliveries, call.audit(Verb::ResumeDeliveries, "after a restore".into())]);
     }
     let operations = Vec::from_iter(state.operations.under_way().filter(|it| agreed.contains(&it.id)));
     for operation in operations.iter().filter(|it| is_full_admin || it.asker == caller.key) {
         let holds_mail = state.holds_mail(operation);
         if operation.closes_everything() || !holds_mail {
-            changes.push(call.audit(GIVING_UP, format!("{WITHOUT}{}", operation.what.words)));
+            let line = call.line(Verb::ResumeDeliveries, format!("{GIVEN_UP}{}", operation.what.words));
+            changes.push(line.with(Detail::GivenUp(operation.what.first_targets.clone())).into());
         }
         match operation.hold().filter(|it| it.closes_everything && holds_mail) {
             Some(hold) => {
@@ -144,11 +149,6 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Result<Vec<Change>, Error> 
         return Err(Error::new(ErrorKind::Forbidden, message));
     }
     Ok(changes)
-}
-
-/// The words of the request that an entry gives up, if no resumption says whom that has spared.
-pub(crate) fn given_up_by(entry: &AuditEntry) -> Option<&str> {
-    entry.subject.strip_prefix(WITHOUT).filter(|_| entry.action == GIVING_UP)
 }
 
 fn list(state: &State) -> Response {

@@ -5,7 +5,7 @@
 //! is settled by holding. The hold ends once the preview finds nothing left to take, or an operator gives it up.
 
 mod ending;
-mod lists;
+pub(super) mod lists;
 mod preview;
 mod weighing;
 
@@ -13,9 +13,7 @@ use postern_admin::{Error, ErrorKind, Keeper, Keepers, Request, Response, Role};
 
 use super::session::call::{Call, Outcome, done};
 use crate::state::{Change, ROOT_OPERATOR};
-pub(super) use ending::{given_up_by, note_served, resume_deliveries};
-pub(super) use lists::check_list_undoes_nothing;
-pub(crate) use preview::Losses;
+pub(super) use ending::{note_served, resume_deliveries};
 pub(super) use weighing::Weighing;
 
 /// A leader hears half of the relays before its first lease, and is all but sure to hear one of so many.

@@ -1,69 +1,18 @@
 //! Who would lose permission if a kept request were served now. The request's own handler says so, in a dry run.
 
-use std::collections::BTreeSet;
-
 use postern_admin::{Action, ChangeMembers, Error, ErrorKind, Request, Response, Restrict, Selection, Talk};
+use postern_wire::pb;
 use postern_wire::pb::MeasureKind;
-use postern_wire::{PublicKey, pb};
 
 use crate::leader::admin::issued_by::Touched;
 use crate::leader::admin::issued_by::edges::{TouchedEdges, by_key, withdrawal};
-use crate::leader::admin::missions::at_stake::Carriers;
 use crate::leader::admin::missions::rearrange::{self, Counting};
 use crate::leader::admin::restrict::selection::Selected;
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::dispatch::{RowsAhead, dispatch};
+use crate::leader::admin::session::losses::Losses;
 use crate::leader::admin::session::{check, scope};
-use crate::state::{DeviceIndex, Difference, Directory, GrantIndex, Rearrangement, State, measure, subjects};
-
-#[derive(Default)]
-pub(crate) struct Losses {
-    /// This and the next: by their ids.
-    pub devices: BTreeSet<[u8; 16]>,
-    pub grants: BTreeSet<[u8; 16]>,
-    /// Those whose places change, if it is missions that lose the edges. Any phone may then be at an edge's other end.
-    pub movers: Option<BTreeSet<DeviceIndex>>,
-    pub keys: Vec<PublicKey>,
-    /// It names what the log does not know, which may be a slip for anything.
-    pub has_unknown_names: bool,
-    /// It takes away what no suspension can stand for.
-    pub has_more: bool,
-    /// It has yet to undo what a key did to missions.
-    pub is_unfinished: bool,
-}
-
-impl Losses {
-    pub(crate) fn add_edges(&mut self, directory: &Directory, edges: impl Iterator<Item = GrantIndex>) {
-        let grants =
-            edges.flat_map(|edge| directory.edges().grants_in_force(edge)).map(|it| &directory.grants()[it]);
-        self.grants.extend(grants.filter(|it| !it.restriction.is_revoked()).map(|it| it.id.0));
-    }
-
-    /// An edge that stays open counts too if it may carry the orders of a mission that one end leaves.
-    pub(crate) fn add_rearrangement(
-        &mut self,
-        directory: &Directory,
-        change: &Rearrangement,
-        difference: &Difference,
-        carriers: &Carriers,
-    ) {
-        let movers = change.moves.iter().map(|it| it.device).chain(change.leavers.iter().copied());
-        self.movers.get_or_insert_default().extend(movers);
-        let leavers = change.leavers.iter().map(|it| &directory.devices()[*it]);
-        self.devices.extend(leavers.filter(|it| !it.restriction.is_revoked()).map(|it| it.id.0));
-        let edges = [&difference.held, &difference.ending_later, &carriers.edges, &carriers.to_dropouts];
-        self.add_edges(directory, edges.into_iter().flatten().copied());
-    }
-
-    /// Leaves out what is suspended for the measure's cause already, unless the request revokes.
-    fn add_suspension(&mut self, state: &State, suspension: &pb::Measure, action: Action) {
-        let causes = &state.directory.holds().causes;
-        let lacking = subjects(suspension)
-            .filter(|id| action == Action::Revoke || causes.causes(*id).all(|it| *it != suspension.cause));
-        if suspension.kind() == MeasureKind::SuspendDevice { &mut self.devices } else { &mut self.grants }
-            .extend(lacking);
-    }
-}
+use crate::state::{GrantIndex, measure};
 
 fn losses<'a>(call: &'a mut Call) -> &'a mut Losses {
     call.so_far.losses.get_or_insert_default()

@@ -9,8 +9,9 @@ use postern_wire::pb::MeasureKind::{SuspendDevice, SuspendGrant};
 use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, pb};
 
 use super::ending;
-use super::preview::{Losses, preview};
+use super::preview::preview;
 use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
+use crate::leader::admin::session::losses::Losses;
 use crate::leader::admin::session::repeats::{Attempt, is_answered};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::reign::Reign;
@@ -162,7 +163,7 @@ fn what_survives(operation: &Operation, refusal: &Error) -> Option<Operation> {
     let Error { message: refusal, leavers, .. } = refusal.clone();
     let rest = Request::HoldLeavers(RefusedRoster { refusal, rows, leavers, leavers_max });
     let request = rest.cuts_off().then(|| rest.into_frame(None).into())?;
-    let what = What { request: Some(request), words: operation.what.words.clone(), ..operation.what };
+    let what = What { request: Some(request), ..operation.what.clone() };
     Some(Operation { what, progress: Progress::Kept, ..*operation })
 }
 

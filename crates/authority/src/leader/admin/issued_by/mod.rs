@@ -4,7 +4,6 @@
 mod doubts;
 pub(super) mod edges;
 mod given_up;
-pub(crate) mod old_zones;
 mod releases;
 mod resumptions;
 mod traces;
@@ -23,7 +22,8 @@ use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
-use crate::state::{Act, Change, DeviceIndex, GrantIndex, Rearrangement, State};
+use crate::state::released::zones;
+use crate::state::{Act, Change, DeviceIndex, GrantIndex, Rearrangement, State, Verb};
 use edges::TouchedEdges;
 use releases::Releases;
 use resumptions::Resumptions;
@@ -133,10 +133,10 @@ impl Restricting {
             call.keep_out(undoing.memberships(state));
         }
         let mut zone_authors = match action == Action::Suspend && selection.issued_by.is_some() {
-            true => old_zones::cards(state, was_issued(state, &selection)),
+            true => zones::cards(state, was_issued(state, &selection)),
             false => Vec::new(),
         };
-        zone_authors.extend(undoing.untraced.iter().map(|it| old_zones::card(state, *it, Act::UNTRACED)));
+        zone_authors.extend(undoing.untraced.iter().map(|it| zones::card(state, *it, Act::UNTRACED)));
         let missions = RuleParts::new(call, change);
         Self {
             request,
@@ -169,13 +169,17 @@ fn count_parts(state: &State, request: RequestId) -> usize {
     (0..).take_while(|part| state.revocations.number_of(ids_of_part(request, *part)[1]).is_some()).count()
 }
 
+fn verb(action: Action) -> Verb {
+    match action {
+        Action::Revoke => Verb::Revoke,
+        Action::Suspend => Verb::Suspend,
+        Action::Resume => Verb::Resume,
+    }
+}
+
 impl Job for Restricting {
     fn action(&self) -> &'static str {
-        match self.action {
-            Action::Revoke => "revoke",
-            Action::Suspend => "suspend",
-            Action::Resume => "resume",
-        }
+        verb(self.action).words()
     }
 
     fn left(&self) -> usize {
@@ -201,11 +205,9 @@ impl Job for Restricting {
             changes.push(Change::SetAuthors(std::mem::take(&mut self.zone_authors)));
         }
         if !self.ids.is_empty() {
-            changes.push(call.audit_with_reason(
-                "device identify",
-                check::count(self.ids.len(), "id"),
-                reason,
-            ));
+            changes.push(
+                call.line(Verb::DeviceIdentify, check::count(self.ids.len(), "id")).because(reason).into(),
+            );
             let people =
                 self.ids.drain(..).map(|device| Proto(PersonDossier { device, ..Default::default() }));
             changes.push(Change::Identify { people: people.collect(), overrules: true, issue: call.issue() });
@@ -224,7 +226,7 @@ impl Job for Restricting {
                     order: call.bare_order(other, Vec::new(), reason),
                     now,
                 });
-                changes.push(call.audit_of_revocation(other, "withdraw", subject, reason));
+                changes.push(call.audit_of_revocation(other, Verb::Withdraw, subject, reason));
             } else {
                 changes.push(Change::SyncGrants {
                     cuts,
@@ -243,7 +245,13 @@ impl Job for Restricting {
             ));
         }
         // After either of those, this only gives the request a number if relays had nothing to be told.
-        changes.extend(call.order(request, measures, self.action(), self.subject.clone(), reason.clone()));
+        changes.extend(call.order(
+            request,
+            measures,
+            verb(self.action),
+            self.subject.clone(),
+            reason.clone(),
+        ));
         Ok(changes)
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use postern_admin::{Action, Selection};
+use postern_admin::{Action, FirstTargets, Selection};
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, SuspendDevice, SuspendGrant};
 use postern_wire::{DeviceId, GrantId, Time, pb};
 
@@ -82,7 +82,7 @@ impl Resumptions {
         let mut given_up = given_up::requests(state, selection);
         for (number, revocation) in (1..).map_while(|it| Some((it, state.revocations.get(it)?))) {
             given_up
-                .extract_if(.., |it| it.0 < revocation.issue.at)
+                .extract_if(.., |it| it.1 < revocation.issue.at)
                 .for_each(|it| this.note_given_up(state, it));
             for measure in revocation.measures() {
                 match measure.kind() {
@@ -123,8 +123,8 @@ impl Resumptions {
     }
 
     /// To give up a held-up request counts as resuming by name what it had named.
-    fn note_given_up(&mut self, state: &State, request: (Time, &str)) {
-        for resumed in given_up::spared(state, request).filter_map(|id| Resumed::by_id(state, id)) {
+    fn note_given_up(&mut self, state: &State, (_, at, named): (u32, Time, &FirstTargets)) {
+        for resumed in given_up::spared(state, at, named).filter_map(|id| Resumed::by_id(state, id)) {
             self.0.entry(resumed).or_default().insert(Bytes::new());
         }
     }

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use postern_wire::pb::{LeavingKind, MeasureKind};
 
-use super::old_zones;
-use crate::leader::admin::roster::origins::{earlier_grounds, earlier_listing};
+use crate::state::released;
 use crate::state::{ActId, DeviceIndex, Issue, MissionIndex, State, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,14 +23,15 @@ impl Trace {
         let liftings = state.directory.liftings().map(|it| (Self::LiftedException(it.0, it.1), it.2));
         let unnoted = state.directory.leavings().reserved_by_release();
         let unnoted =
-            unnoted.map(|(device, mission)| (device, mission, earlier_grounds(state, device, mission)));
+            unnoted.map(|(device, mission)| (device, mission, state.earlier_grounds(device, mission)));
         let grounds = state.all_noted_grounds().chain(unnoted).flat_map(|(device, mission, grounds)| {
             grounds.issues().map(move |it| (Self::Ground(device, mission), it))
         });
         let listings = state.directory.leavings().reserved_by_release().filter_map(|(device, mission)| {
-            Some((Self::Ground(device, mission), earlier_listing(state, device, mission)?))
+            Some((Self::Ground(device, mission), state.earlier_listing(device, mission)?))
         });
-        let old_zones = old_zones::authors(state).into_iter().map(|(device, it)| (Self::Zone(device), it));
+        let old_zones =
+            released::zones::authors(state).into_iter().map(|(device, it)| (Self::Zone(device), it));
         let left = state.directory.devices().name_holders().flat_map(|device| {
             state.left_grounds(device).map(move |(mission, it)| (Self::Ground(device, mission), it))
         });

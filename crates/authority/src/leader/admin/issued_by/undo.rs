@@ -10,14 +10,12 @@ use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::{DeviceId, MissionTag};
 
-use super::old_zones;
 use super::traces::{Trace, acts_resumed_by};
-use crate::leader::admin::missions::rule_parts::untraced_talks;
-use crate::leader::admin::restrict::selection::{is_entry_hit, was_issued};
+use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::call::Call;
 use crate::state::{
     Act, ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
-    State, subjects,
+    State, released, subjects,
 };
 
 const ZONES_STAY_HELD: &str =
@@ -62,7 +60,7 @@ impl Undoing {
         let filled = BTreeSet::from_iter(
             missions.filled().filter(|it| state.author_of_fill(*it).is_some_and(|it| is_hit(&it))),
         );
-        let widened = untraced_talks(state).filter(|(_, entry)| is_entry_hit(state, &is_hit, entry));
+        let widened = state.untraced_talks().filter(|(_, it)| it.is_among(&state.operators, &is_hit));
         let widened = BTreeSet::from_iter(widened.map(|(mission, _)| mission));
         let is_rule_hit = |mission: &MissionIndex| {
             let Some(rule) = missions[*mission].rule else { return false };
@@ -146,8 +144,9 @@ impl Undoing {
     /// Several keys may be in doubt, so each entry's own stand-in says whether it still keeps the zones suspended.
     fn turn_untraced_zones(&mut self, state: &State, is_hit: impl Fn(&Issue) -> bool) {
         let (acts, suspends) = (&state.directory.holds().acts, self.action != Action::Resume);
-        let (own, others): (Vec<_>, Vec<_>) =
-            old_zones::untraced(state).partition(|it| is_entry_hit(state, &is_hit, it));
+        let (own, others): (Vec<_>, Vec<_>) = released::zones::untraced(state)
+            .map(|it| it.1)
+            .partition(|it| it.is_among(&state.operators, &is_hit));
         if own.is_empty() {
             return;
         }
@@ -160,7 +159,7 @@ impl Undoing {
             return;
         }
         let turns = acts.is_suspended(Act::UNTRACED) != suspends;
-        self.untraced = if suspends { old_zones::without_author(state) } else { Vec::new() };
+        self.untraced = if suspends { released::zones::without_author(state) } else { Vec::new() };
         let known = state.directory.rezonings().filter(|(_, act)| turns && *act == Act::UNTRACED);
         let zones =
             Vec::from_iter(known.map(|it| it.0).chain(self.untraced.iter().copied()).map(Trace::Zone));

@@ -15,7 +15,7 @@ use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::check;
 use crate::leader::lanes::Lane;
 use crate::leader::reign::Reign;
-use crate::state::{DeviceIndex, Part, State};
+use crate::state::{DeviceIndex, Part, State, Verb};
 
 /// What the request has taken away so far.
 #[derive(Default)]
@@ -70,7 +70,7 @@ impl Ahead {
     pub(super) fn take_away(
         mut self,
         call: &mut Call,
-        (change, action): (ChangeMembers, &'static str),
+        (change, action): (ChangeMembers, Verb),
         mut regroupings: Vec<Regrouping>,
         (mut summary, forecast): (MembersChanged, Forecast),
     ) -> Outcome {

@@ -14,13 +14,13 @@ use super::parts::Parts;
 use super::rearrange::{self, Counting, Forecast};
 use super::rules;
 use crate::leader::admin::roster::newcomers::NewMissions;
-use crate::leader::admin::roster::origins::{Origin, Origins, earlier_grounds};
 use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::state::{
-    DeviceIndex, Filling, Footing, GrantIndex, Grounds, Issue, MissionIndex, Move, Part, Rearrangement, State,
+    DeviceIndex, Filling, Footing, GrantIndex, Grounds, Issue, MissionIndex, Move, Origin, Part,
+    Rearrangement, State, Verb,
 };
 
 /// A few milliseconds of work.
@@ -71,7 +71,7 @@ impl Regrouping {
         for mission in missions.filled().filter(|_| joins) {
             let name = &missions[mission].name;
             if directory.leavings().has_reservation(device, missions.tag(mission))
-                && earlier_grounds(state, device, mission).named.is_some()
+                && state.earlier_grounds(device, mission).named.is_some()
                 && wanted.iter().all(|(other, _)| other != name)
             {
                 wanted.push((name.clone(), Wanted::In(None)));
@@ -98,18 +98,13 @@ impl Regrouping {
 
     /// Only a command that names the device and the mission starts a membership afresh. Any other change keeps the
     /// joining by name, and the appointment of a lead who stays one. `stated` is what the request itself says.
-    pub(crate) fn carry_grounds_over(
-        &mut self,
-        state: &State,
-        origins: &Origins,
-        stated: &[(Arc<str>, Wanted)],
-    ) {
+    pub(crate) fn carry_grounds_over(&mut self, state: &State, stated: &[(Arc<str>, Wanted)]) {
         let (missions, stated) = (state.directory.missions(), BTreeMap::from_iter(stated.iter().cloned()));
         for (name, _, after) in &self.parts {
             let (stated, leaves) = (stated.get(name), *after == Part::Outsider);
             let keeps_any = if leaves { self.is_leaver } else { self.is_from_roster || stated.is_none() };
             let Some(mission) = missions.by_name(name).filter(|_| keeps_any) else { continue };
-            let Grounds { named, appointed } = origins.grounds(state, self.device, mission);
+            let Grounds { named, appointed } = state.grounds(self.device, mission);
             let named = named.filter(|_| missions.is_filled(mission));
             let is_appointed_anew = named.is_none() && stated == Some(&Wanted::In(Some(true)));
             let grounds = Grounds {
@@ -124,19 +119,13 @@ impl Regrouping {
     }
 
     /// Makes a joining that changes no part the ground of what a roster had given, so that no roster ends that.
-    fn confirm(
-        &mut self,
-        state: &State,
-        origins: &Origins,
-        (name, wanted): &(Arc<str>, Wanted),
-        issue: Issue,
-    ) {
+    fn confirm(&mut self, state: &State, (name, wanted): &(Arc<str>, Wanted), issue: Issue) {
         let Some(mission) = state.directory.missions().by_name(name) else { return };
-        let old = origins.grounds(state, self.device, mission);
-        self.doubted.extend(origins.is_held(state, self.device, mission).then_some((mission, false)));
+        let old = state.grounds(self.device, mission);
+        self.doubted.extend(state.is_held_for_origin(self.device, mission).then_some((mission, false)));
         // `resume --issued-by` must still find what it has suspended.
         let confirmed = |it| {
-            let is_by_name = origins.of(state, (self.device, mission), it) == Origin::Name;
+            let is_by_name = state.origin((self.device, mission), it) == Origin::Name;
             if is_by_name || state.is_suspended(it) { it } else { issue }
         };
         let appointed =
@@ -274,15 +263,15 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
     }
     let action = match &wanted[..] {
         _ if names.is_empty() => return Err(check::bad_input("no device is named")),
-        [(_, Wanted::Out)] => "mission leave",
-        [_] if is_from_import => "device import",
-        [_] => "mission join",
-        [(from, _), (to, _)] if from != to => "mission move",
+        [(_, Wanted::Out)] => Verb::MissionLeave,
+        [_] if is_from_import => Verb::DeviceImport,
+        [_] => Verb::MissionJoin,
+        [(from, _), (to, _)] if from != to => Verb::MissionMove,
         _ => return Err(check::bad_input("name a mission to join, or another to leave")),
     };
     let is_leaving = join.is_none();
     let (mut devices, mut regroupings, mut faults) = (BTreeSet::new(), Vec::new(), Faults::default());
-    let (scope, origins) = (Scope::of(call), Origins::default());
+    let scope = Scope::of(call);
     let mut passed_over = Vec::new();
     for name in &names {
         let mut take = || {
@@ -317,12 +306,12 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
                 regrouping.by_name.extend(is_exception.then(|| mission.clone()));
             }
             regrouping.is_from_roster = is_from_import && leave.is_none();
-            regrouping.carry_grounds_over(state, &origins, &wanted);
+            regrouping.carry_grounds_over(state, &wanted);
             if let Some(joining @ (name, Wanted::In(_))) = wanted.last()
                 && !regrouping.is_from_roster
                 && regrouping.moves().all(|it| it.mission != *name)
             {
-                regrouping.confirm(state, &origins, joining, call.issue());
+                regrouping.confirm(state, joining, call.issue());
             }
             if !devices.insert(device) || regrouping.is_empty() {
                 return Ok(());
@@ -494,7 +483,7 @@ impl Sums {
 pub(crate) fn log(
     call: &mut Call,
     regroupings: Vec<Regrouping>,
-    (action, reason): (&'static str, &str),
+    (action, reason): (Verb, &str),
     then: impl FnOnce(&mut Call, Option<u64>) -> Outcome + Send + 'static,
 ) -> Outcome {
     Parts::new(regroupings, action, reason).log(call, then)

@@ -20,14 +20,14 @@ use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::{Job, Logged};
-use crate::state::{Change, DeviceIndex, Outlook, Part, ROSTER, Rearrangement, State};
+use crate::state::{Change, DeviceIndex, Outlook, Part, ROSTER, Rearrangement, State, Verb};
 
 /// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
 pub(crate) const COST_A_PART: usize = 32_768;
 
 pub(crate) struct Parts {
     left: VecDeque<Regrouping>,
-    action: &'static str,
+    action: Verb,
     reason: String,
     takes_away_first: bool,
     /// It stops before the first part that gives anything.
@@ -45,7 +45,7 @@ struct Whole {
 }
 
 impl Parts {
-    pub(crate) fn new(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
+    pub(crate) fn new(regroupings: Vec<Regrouping>, action: Verb, reason: &str) -> Self {
         Self {
             left: regroupings.into(),
             action,
@@ -56,7 +56,7 @@ impl Parts {
         }
     }
 
-    pub(crate) fn of_roster(regroupings: Vec<Regrouping>, action: &'static str, reason: &str) -> Self {
+    pub(crate) fn of_roster(regroupings: Vec<Regrouping>, action: Verb, reason: &str) -> Self {
         Self { takes_away_first: true, ..Self::new(regroupings, action, reason) }
     }
 
@@ -64,7 +64,7 @@ impl Parts {
     pub(crate) fn of_losses(
         call: &mut Call,
         regroupings: Vec<Regrouping>,
-        action: &'static str,
+        action: Verb,
         reason: &str,
     ) -> Self {
         let missions = call.state().directory.missions();
@@ -126,7 +126,7 @@ impl Parts {
 
 impl Job for Parts {
     fn action(&self) -> &'static str {
-        self.action
+        self.action.words()
     }
 
     fn left(&self) -> usize {

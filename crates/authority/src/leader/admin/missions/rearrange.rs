@@ -4,11 +4,11 @@ use postern_admin::EdgesChanged;
 use postern_wire::{Hash, RequestId, pb};
 
 use super::at_stake::{Carriers, Count};
-use crate::leader::admin::held_up;
+use crate::leader::admin::held_up::lists::check_list_undoes_nothing;
 use crate::leader::admin::restrict::selection::check_subject_count;
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::scope::Scope;
-use crate::state::{Change, DeviceIndex, Difference, GrantIndex, Rearrangement};
+use crate::state::{Change, DeviceIndex, Difference, GrantIndex, Rearrangement, Verb};
 
 /// A few milliseconds of look-ups.
 const EDGES_A_STEP: usize = 8_192;
@@ -78,11 +78,12 @@ pub(crate) fn forecast(
         };
         check_subject_count(difference.count_subjects() + change.moves.len())?;
         Scope::of(call).check_overruled(&difference.overruled(directory))?;
-        held_up::check_list_undoes_nothing(call, &change.moves, difference.reopened.iter().copied())?;
-        call.so_far
-            .losses
-            .iter_mut()
-            .for_each(|it| it.add_rearrangement(directory, &change, &difference, &carriers));
+        check_list_undoes_nothing(call, &change.moves, difference.reopened.iter().copied())?;
+        if let Some(losses) = &mut call.so_far.losses {
+            // An edge that stays open counts too if it may carry the orders of a mission that one end leaves.
+            let edges = [&difference.held, &difference.ending_later, &carriers.edges, &carriers.to_dropouts];
+            losses.add_rearrangement(directory, &change, edges.into_iter().flatten().copied());
+        }
         let fingerprint = difference.fingerprint(directory);
         let mut ended_announcements = Announcements::default();
         if counting == Counting::ForRoster {
@@ -141,7 +142,7 @@ pub(crate) fn changes(
     call: &mut Call,
     change: Rearrangement,
     measures: Vec<pb::Measure>,
-    (action, deeds, reason): (&str, Vec<String>, &str),
+    (action, deeds, reason): (Verb, Vec<String>, &str),
 ) -> Vec<Change> {
     // A repeat needs no id to be known by: it finds nothing left to do.
     let request = RequestId(call.turn.entropy.bytes());

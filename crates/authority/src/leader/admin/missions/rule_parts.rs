@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use postern_admin::{AuditEntry, Error, Fill};
+use postern_admin::{Error, Fill};
 use postern_names::Looks;
 
 use super::parts::COST_A_PART;
@@ -17,7 +17,7 @@ use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
 use crate::leader::lanes::Lane;
 use crate::state::{
-    Change, DeviceIndex, Filling, Footing, Issue, MissionIndex, Move, Part, Rearrangement, Rule, State,
+    Change, DeviceIndex, Filling, Footing, Issue, Move, Part, Rearrangement, Rule, State, Verb,
 };
 
 pub(crate) struct RuleParts {
@@ -126,7 +126,7 @@ impl Job for SettingRules {
     const LANE_OF_A_PART: Option<Lane> = Some(Lane::Overtaking);
 
     fn action(&self) -> &'static str {
-        "mission set"
+        Verb::MissionSet.words()
     }
 
     fn left(&self) -> usize {
@@ -144,7 +144,7 @@ impl Job for SettingRules {
                 check::count(change.only.iter().flatten().count(), "more member")
             ));
         }
-        Ok(rearrange::changes(call, change, Vec::new(), (self.action(), deeds, &self.reason)))
+        Ok(rearrange::changes(call, change, Vec::new(), (Verb::MissionSet, deeds, &self.reason)))
     }
 }
 
@@ -153,28 +153,4 @@ fn deed(state: &State, mission: &str, rule: &Rule, fill: Option<&Fill>) -> Strin
     let talk = format!("{:?}", rule.talk).to_lowercase();
     let members = fill.map_or_else(String::new, |fill| format!("members {fill}, "));
     format!("{mission}: {members}talk {talk}{until}, in grants of {} minutes", rule.term.as_secs() / 60)
-}
-
-/// The missions in an entry's [`deed`]s, each with who may talk.
-fn talks_in(subject: &str) -> impl Iterator<Item = (&str, &str)> {
-    subject.split(" minutes, ").filter_map(|deed| {
-        let (head, rest) = deed.rsplit_once(" talk ")?;
-        let mission = head.strip_suffix(':').or_else(|| Some(head.rsplit_once(": members ")?.0))?;
-        Some((mission, rest.split([' ', ',']).next()?))
-    })
-}
-
-/// For each rule whose card may not say so: the entry of the audit trail that has last changed who may talk.
-pub(crate) fn untraced_talks(state: &State) -> impl Iterator<Item = (MissionIndex, &AuditEntry)> {
-    let settings = state.audit.newest_first().map(|it| it.1).filter(|it| it.action == "mission set");
-    let mut last = BTreeMap::<_, (_, _)>::new();
-    for entry in Vec::from_iter(settings).into_iter().rev() {
-        for (mission, talk) in talks_in(&entry.subject) {
-            if last.get(mission).is_none_or(|it| it.0 != talk) {
-                last.insert(mission, (talk, entry));
-            }
-        }
-    }
-    let untraced = last.into_iter().filter(|(mission, _)| !state.is_talk_traced(mission));
-    untraced.filter_map(|(mission, (_, entry))| Some((state.directory.missions().by_name(mission)?, entry)))
 }

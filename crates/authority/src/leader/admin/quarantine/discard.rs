@@ -13,7 +13,7 @@ use crate::leader::admin::restrict::answer;
 use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check::{self, Faults};
-use crate::state::{GrantIndex, State, measure};
+use crate::state::{GrantIndex, State, Verb, measure};
 
 pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
     let DiscardQuarantine { request, devices, grant, revocation, released_too, reason, preview, shown } =
@@ -55,7 +55,7 @@ pub(crate) fn discard(call: &mut Call, discard: DiscardQuarantine) -> Outcome {
     let order = QuarantineOrder {
         request,
         measures: vec![discard],
-        action: "quarantine discard",
+        action: Verb::QuarantineDiscard,
         reason,
         preview,
         shown,

@@ -22,7 +22,9 @@ use super::session::check::{self, Faults};
 use super::session::custodians::{
     Mail, Question, await_answers, earlier_on, partition_of, total, waiting_on,
 };
-use crate::state::{Change, DeviceIndex, GivenTime, GrantIndex, Outlook, State, measure, relay_id, subjects};
+use crate::state::{
+    Change, DeviceIndex, GivenTime, GrantIndex, Outlook, State, Verb, measure, relay_id, subjects,
+};
 
 /// A grant that lasts longer gets its renewal in good time.
 const LAPSE_MARGIN: Duration = Duration::from_secs(60);
@@ -40,7 +42,7 @@ pub(super) fn is_quarantined(state: &State, grant: GrantIndex) -> bool {
 /// Whether the grant's sender is revoked, and its quarantine may outlast it.
 pub(super) fn needs_renewals(state: &State, index: GrantIndex) -> bool {
     let grant = &state.directory.grants()[index];
-    let revoked_at = || revoked_at(state, state.directory.devices()[grant.sender].restriction.revoked);
+    let revoked_at = || state.revoked_at(state.directory.devices()[grant.sender].restriction.revoked);
     is_quarantined(state, index)
         && revoked_at()
             .is_some_and(|at| grant.not_after.max(state.lead.time.early) < at + RECEIPT_VALIDITY_MAX)
@@ -175,15 +177,21 @@ pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
     if summary.edges == 0 {
         return Err(idle.into_result().err().unwrap_or_else(|| check::bad_input("no device is named")));
     }
-    let order =
-        QuarantineOrder { request, measures: releases, action: "quarantine release", reason, preview, shown };
+    let order = QuarantineOrder {
+        request,
+        measures: releases,
+        action: Verb::QuarantineRelease,
+        reason,
+        preview,
+        shown,
+    };
     order.count_and_log(call, grants, summary, Earlier::AreFreed(before))
 }
 
 pub(super) struct QuarantineOrder {
     pub request: RequestId,
     pub measures: Vec<pb::Measure>,
-    pub action: &'static str,
+    pub action: Verb,
     pub reason: String,
     pub preview: bool,
     pub shown: Option<Hash>,
@@ -287,7 +295,7 @@ fn vouched_for(state: &State, holder: DeviceIndex, only: Option<GrantId>, before
 fn cut_off_at(state: &State, phone: DeviceIndex) -> Option<Time> {
     let device = &state.directory.devices()[phone];
     let suspension = state.directory.holds().causes.first(device.id.0).unwrap_or(u64::MAX);
-    revoked_at(state, device.restriction.revoked.min(suspension))
+    state.revoked_at(device.restriction.revoked.min(suspension))
 }
 
 fn has_loss_since(state: &State, time: Time) -> bool {
@@ -321,7 +329,7 @@ fn releasable(
     let earlier = || {
         let others = senders(state, holder).filter(|other| *other != phone);
         let ended = others.map(|other| directory.devices()[other].restriction.revoked);
-        ended.filter(|number| revoked_at(state, *number).is_some_and(|at| at < before)).max()
+        ended.filter(|number| state.revoked_at(*number).is_some_and(|at| at < before)).max()
     };
     let refusal = |why: &str| {
         let hint = earlier().map_or_else(String::new, |number| {
@@ -356,15 +364,11 @@ fn releasable(
 fn phone_at(state: &State, holder: DeviceIndex, time: Time) -> DeviceIndex {
     let ended =
         senders(state, holder).map(|phone| (state.directory.devices()[phone].restriction.revoked, phone));
-    let later = ended.filter(|(number, _)| revoked_at(state, *number) >= Some(time));
+    let later = ended.filter(|(number, _)| state.revoked_at(*number) >= Some(time));
     later.min().map_or(holder, |(_, phone)| phone)
 }
 
 /// The phones of a name that could ever send, some more than once.
 fn senders(state: &State, holder: DeviceIndex) -> impl Iterator<Item = DeviceIndex> {
     state.directory.edges().grants_from_name(holder).map(|grant| state.directory.grants()[grant].sender)
-}
-
-pub(super) fn revoked_at(state: &State, number: u64) -> Option<Time> {
-    state.revocations.get(number).map(|revocation| state.directory.dates().moment(revocation.issue.at).at)
 }

@@ -16,7 +16,7 @@ use crate::leader::admin::restrict::selection::{Selected, check_subject_count};
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::custodians::{Question, await_answers, most_on};
-use crate::state::{GivenTime, GrantIndex, State, measure};
+use crate::state::{GivenTime, GrantIndex, State, Verb, measure};
 
 /// Whether a leaving may hold such bundles on the edge.
 pub(crate) fn may_be_held(state: &State, index: GrantIndex) -> bool {
@@ -62,7 +62,7 @@ pub(crate) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
             let ids = edges.map(|(grant, _)| state.directory.grants()[*grant].id.0);
             pb::Measure { before: before.0, has_heard, ..measure(MeasureKind::ReleaseUntagged, ids) }
         };
-        let (measures, action) = (vec![release(false), release(true)], "quarantine release");
+        let (measures, action) = (vec![release(false), release(true)], Verb::QuarantineRelease);
         QuarantineOrder { request, measures, action, reason, preview, shown }.count_and_log(
             call,
             grants,

@@ -19,7 +19,7 @@ use super::session::check;
 use super::status;
 use crate::leader::diagnosis::survey::survey;
 use crate::leader::wording::argument;
-use crate::state::{Change, Duty, Relay, State, measure};
+use crate::state::{Change, Duty, Relay, State, Verb, measure};
 
 const ZONES: usize = 3;
 const RELAYS_MAX: usize = 10_000;
@@ -80,7 +80,7 @@ pub(super) fn add(call: &mut Call, relays: Vec<AddRelay>) -> Outcome {
         let open_expiry = invited.map(|id| roster.relays[&id].invite_expiry).filter(|expiry| now < *expiry);
         let id = invited.unwrap_or_else(|| RelayId(call.turn.entropy.bytes()));
         let (name, zone, address) = (name.clone(), zone.clone(), address.clone());
-        changes.push(call.audit("relay add", name.clone()));
+        changes.push(call.audit(Verb::RelayAdd, name.clone()));
         let invite_expiry = open_expiry.unwrap_or(call.validity_start() + INVITE_VALIDITY_DEFAULT);
         changes.push(Change::InviteRelay(
             id,
@@ -123,15 +123,15 @@ pub(super) fn change(call: &mut Call, name: &str, change: RelayChange) -> Outcom
     let share = survey(call.state(), call.reign, call.turn.now).share(id);
     let (action, duty) = match change {
         RelayChange::Remove if relay.is_gone() && share.partitions + share.former == 0 => {
-            ("relay remove", Duty::Removed)
+            (Verb::RelayRemove, Duty::Removed)
         }
         _ if relay.is_gone() => {
             return Err(check::refused(format!("relay {name:?} is out of service for good")));
         }
         RelayChange::Address(address) => return set_address(call, id, address),
-        RelayChange::Activate => ("relay activate", Duty::Active),
+        RelayChange::Activate => (Verb::RelayActivate, Duty::Active),
         RelayChange::Maintenance { for_ms } => (
-            "relay maintenance",
+            Verb::RelayMaintenance,
             Duty::Maintenance { until: call.validity_start() + check::validity(for_ms, MAINTENANCE_MAX)? },
         ),
         RelayChange::Drain => {
@@ -145,7 +145,7 @@ pub(super) fn change(call: &mut Call, name: &str, change: RelayChange) -> Outcom
                     relay.zone
                 )));
             }
-            ("relay drain", Duty::Draining)
+            (Verb::RelayDrain, Duty::Draining)
         }
         RelayChange::Remove => {
             let holds_bundles = call
@@ -160,7 +160,7 @@ pub(super) fn change(call: &mut Call, name: &str, change: RelayChange) -> Outcom
                     "the relay's copies are still needed: `postern relay drain {name}` moves them, and `postern relay write-off {name}` gives them up"
                 )));
             }
-            ("relay remove", Duty::Removed)
+            (Verb::RelayRemove, Duty::Removed)
         }
     };
     let changes = vec![Change::SetDuty(id, duty), call.audit(action, name.to_owned())];
@@ -175,7 +175,7 @@ fn set_address(call: &mut Call, id: RelayId, address: String) -> Outcome {
     if roster.relays.iter().any(is_taken) {
         return Err(check::refused(format!("another relay has the address {address}")));
     }
-    let audit = call.audit("relay set-address", format!("{} to {address}", roster.name(id)));
+    let audit = call.audit(Verb::RelaySetAddress, format!("{} to {address}", roster.name(id)));
     call.log(vec![Change::SetAddress(id, address), audit], move |call| await_change(call, id))
 }
 
@@ -210,7 +210,7 @@ pub(super) fn revoke(call: &mut Call, name: &str, reason: String) -> Outcome {
     revocations::issue(
         call,
         measure(MeasureKind::RevokeRelay, [id.0].into_iter()),
-        "relay revoke",
+        Verb::RelayRevoke,
         name,
         reason,
     )

@@ -10,7 +10,7 @@ use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
 use crate::leader::diagnosis::survey::copies;
 use crate::leader::wording::argument;
-use crate::state::{Change, Duty, State, relay_id};
+use crate::state::{Change, Duty, State, Verb, relay_id};
 
 pub(crate) fn write_off(call: &mut Call, write_off: WriteOff) -> Outcome {
     check::reason(&write_off.reason)?;
@@ -62,7 +62,8 @@ fn judge(call: &mut Call, write_off: WriteOff) -> Outcome {
         }
         None => {}
     }
-    changes.push(call.audit_with_reason("relay write-off", write_off.relays.join(", "), &write_off.reason));
+    changes
+        .push(call.line(Verb::RelayWriteOff, write_off.relays.join(", ")).because(&write_off.reason).into());
     call.log(changes, |call| {
         let answer = |_: &mut Call| done(Response::WrittenOff(outcome));
         // A leader that also lacks the time or the key feeds no relay, and the operator must get to that next step.

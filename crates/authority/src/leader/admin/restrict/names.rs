@@ -7,8 +7,10 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{DeviceId, GrantId, IdSet, MissionTag, RelayId, Time, pb};
 
 use crate::leader::admin::audit::finder::Finder;
-use crate::state::{DeviceIndex, NewDevice, State, subjects};
+use crate::state::{Change, DeviceIndex, Line, NewDevice, State, subjects};
 
+/// Parts a logged subject from its devices' missions. No name has one.
+pub(crate) const BEFORE_MISSIONS: char = '\t';
 pub(crate) const NAMES_IN_A_ROW: usize = 8;
 const MISSIONS_MAX: usize = 8;
 /// The missions of a larger revocation are taken from this many of its subjects.
@@ -200,5 +202,30 @@ pub(crate) fn of_import(devices: &[NewDevice]) -> Names {
         count: devices.len(),
         more_missions: missions.len() > MISSIONS_MAX || devices.len() > LOOKED_AT_MAX,
         missions: missions.into_iter().take(MISSIONS_MAX).map(String::from).collect(),
+    }
+}
+
+/// Gives each revocation's entry the missions that its devices are in now, since they may move on.
+pub(crate) fn note_missions(state: &State, changes: &mut [Change]) {
+    let mut noted = None;
+    for change in changes {
+        match change {
+            Change::Restrict(order)
+            | Change::Release(order)
+            | Change::SyncGrants { order, .. }
+            | Change::RearrangeAndFill { order, .. }
+                if !order.measures.is_empty() =>
+            {
+                let measures = Vec::from_iter(order.measures.iter().map(|it| it.0.clone()));
+                noted = Some((order.request, missions(state, &measures)));
+            }
+            Change::Record(Line { record, words, request: Some(request) })
+                if !record.verb.is_regrouping() =>
+            {
+                let names = noted.as_ref().filter(|it| it.0 == *request).map(|it| it.1.to_string());
+                words.subject += &format!("{BEFORE_MISSIONS}{}", names.unwrap_or_default());
+            }
+            _ => {}
+        }
     }
 }

@@ -16,7 +16,7 @@ use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
 use crate::leader::farewells;
 use crate::leader::tending::{REVIEW_REASON, REVIEWER};
-use crate::state::{ROSTER, RULE, Revocation, State, UNKNOWN_OPERATOR, subjects};
+use crate::state::{ROSTER, RULE, Revocation, State, UNKNOWN_OPERATOR, Verb, subjects};
 
 const NAMES_OF_ONE: usize = 100;
 /// A longer measure is counted as it is, since a status is asked for again and again while it commits.
@@ -189,7 +189,7 @@ pub(crate) fn describe_request(call: &Call, request: RequestId) -> Result<Revoca
 pub(crate) fn issue(
     call: &mut Call,
     measure: pb::Measure,
-    action: &str,
+    action: Verb,
     name: &str,
     reason: String,
 ) -> Outcome {

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
-use postern_admin::{Action, AuditEntry, Error, OtherMission, Restricted, Selection, Target};
+use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
 use postern_wire::{Partition, Time, pb};
 
 use crate::leader::admin::devices::lost;
 use crate::leader::admin::pending::is_pending;
-use crate::leader::admin::quarantine::revoked_at;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
     Device, DeviceIndex, Footing, GivenTime, GrantIndex, Issue, MissionIndex, Restriction, State,
@@ -318,8 +317,9 @@ impl Selected {
             .devices()
             .indexed()
             .filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
-        let surely_since =
-            selection.since.map(|since| state.audit.earliest_date_since(state.steps.undoubted_stamp(since)));
+        let surely_since = selection.since.map(|since| {
+            state.audit.earliest_date_since(&state.operators, state.steps.undoubted_stamp(since))
+        });
         let is_misdated =
             |issue: Issue| is_hit(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since;
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
@@ -347,15 +347,10 @@ pub(crate) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue
     move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
 }
 
-/// Asks [`was_issued`] of an entry of the audit trail.
-pub(crate) fn is_entry_hit(state: &State, is_hit: impl Fn(&Issue) -> bool, entry: &AuditEntry) -> bool {
-    let mut keys = state.operators.named(&entry.operator).into_iter();
-    keys.any(|by| is_hit(&Issue { by, at: entry.at }))
-}
-
 /// That an act from after `since` can bear.
 pub(crate) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
-    given_since(state, selection).map(|it| state.audit.earliest_date_since(state.steps.earliest_stamp(it)))
+    given_since(state, selection)
+        .map(|it| state.audit.earliest_date_since(&state.operators, state.steps.earliest_stamp(it)))
 }
 
 pub(crate) fn given_since(state: &State, selection: &Selection) -> Option<GivenTime> {
@@ -366,7 +361,7 @@ pub(crate) fn given_since(state: &State, selection: &Selection) -> Option<GivenT
 /// When the last of the operator's keys was revoked, if all are.
 pub(crate) fn key_revoked_at(state: &State, operator: &str) -> Option<Time> {
     let numbers = state.operators.named(operator).into_iter().map(|it| state.operators.all[it].revoked);
-    revoked_at(state, numbers.collect::<Option<Vec<_>>>()?.into_iter().max()?)
+    state.revoked_at(numbers.collect::<Option<Vec<_>>>()?.into_iter().max()?)
 }
 
 /// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.

@@ -8,7 +8,7 @@ use postern_wire::Time;
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
-use crate::state::{Change, Device, DeviceIndex};
+use crate::state::{Change, Device, DeviceIndex, Verb};
 
 /// Each card goes to the far ends of its grants again, and one entry must not hold a checkpoint up.
 const RENEWALS_AN_ENTRY: usize = 512;
@@ -47,7 +47,7 @@ impl DeadInvites {
     pub(crate) fn renew(
         self,
         call: &mut Call,
-        (action, expires_at): (&'static str, Time),
+        (action, expires_at): (Verb, Time),
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         let audit = call.audit(action, format!("{} renewed", check::count(self.dead.len(), "invite")));

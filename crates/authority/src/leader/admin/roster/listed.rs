@@ -11,7 +11,7 @@ use super::people::{self, People};
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
-use crate::state::DeviceIndex;
+use crate::state::{DeviceIndex, Verb};
 
 #[derive(Default)]
 pub(crate) struct ListedPeople {
@@ -65,7 +65,7 @@ impl ListedPeople {
     pub(crate) fn log(
         self,
         call: &mut Call,
-        (action, invite_expiry): (&'static str, Time),
+        (action, invite_expiry): (Verb, Time),
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         let renew = move |call: &mut Call| self.invites.renew(call, (action, invite_expiry), then);

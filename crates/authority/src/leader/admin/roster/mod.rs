@@ -2,13 +2,11 @@
 
 pub(super) mod cut_row;
 pub(super) mod dead_invites;
-mod deeds;
 pub(super) mod leaver_notes;
 pub(super) mod listed;
 pub(super) mod new_missions;
 pub(super) mod newcomers;
 pub(super) mod open_end;
-pub(crate) mod origins;
 pub(super) mod people;
 pub(super) mod refusal;
 pub(super) mod roster_sync;

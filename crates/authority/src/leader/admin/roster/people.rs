@@ -25,7 +25,7 @@ use crate::leader::admin::restrict::names::NAMES_IN_A_ROW;
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, Doubt, Part, State};
+use crate::state::{Change, DeviceIndex, Doubt, Part, State, Verb};
 
 /// About 5 ms of work to apply.
 pub(crate) const PEOPLE_AN_ENTRY: usize = 1_024;
@@ -359,7 +359,7 @@ impl People {
     pub(crate) fn log(
         mut self,
         call: &mut Call,
-        action: &'static str,
+        action: Verb,
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         let batch: Vec<_> =
@@ -409,7 +409,7 @@ pub(crate) fn identify(call: &mut Call, name: &str, id: String) -> Outcome {
     let listed_as = state.people.of(&device.name).map_or(&*device.name, |it| &it.listed_as).to_owned();
     let person =
         Person { device: device.name.to_string(), id, listed_as, left_by: left_by(state, &device.name) };
-    let audit = call.audit("device identify", describe(&person));
+    let audit = call.audit(Verb::DeviceIdentify, describe(&person));
     let cleared = other.map(|other| Person { device: other.device.clone(), ..Default::default() });
     let people = cleared.into_iter().chain([person]).map(Proto).collect();
     call.log(vec![Change::Identify { people, overrules: true, issue: call.issue() }, audit], |call| {

@@ -17,7 +17,7 @@ use crate::leader::admin::session::check;
 use crate::leader::admin::session::repeats::is_answered;
 use crate::leader::admin::session::scope::Scope;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, Doubt, State};
+use crate::state::{Change, DeviceIndex, Doubt, State, Verb};
 
 const HOLDING: &str = "a roster that was refused says that they have left";
 const SETTLING: &str = "a roster has gone in since the one that was refused";
@@ -56,7 +56,7 @@ pub(super) fn hold(
         return done(Response::Done);
     }
     let mut changes = Vec::from_iter(fault(call, &refused.refusal, true));
-    changes.extend(order(call, &new, state.holding(&new, Doubt::HasLeft), ("suspend", HOLDING)));
+    changes.extend(order(call, &new, state.holding(&new, Doubt::HasLeft), (Verb::Suspend, HOLDING)));
     let notes = if new.is_empty() { LeaverNotes::default() } else { notes };
     // The notes go first, or a crash could leave a hold that a file without statuses lifts.
     notes.log(call, move |call| {
@@ -95,7 +95,12 @@ impl Settlement {
         let mut changes = replace_faults(call, &first.unwrap_or_default());
         // A late repeat under its key is no new roster, and says nothing about one that was refused since.
         changes.retain(|_| !is_answered(call));
-        changes.extend(order(call, &settled, state.settling(&settled, Doubt::HasLeft), ("resume", SETTLING)));
+        changes.extend(order(
+            call,
+            &settled,
+            state.settling(&settled, Doubt::HasLeft),
+            (Verb::Resume, SETTLING),
+        ));
         if changes.is_empty() {
             return then(call, None);
         }
@@ -109,8 +114,7 @@ impl Settlement {
 /// For a roster that no other is to follow, as when the wrong file was given on a network that has no rosters.
 pub(crate) fn dismiss(call: &mut Call) -> Outcome {
     let mut changes = replace_faults(call, "");
-    changes
-        .extend((!changes.is_empty()).then(|| call.audit("device dismiss-roster", "the last roster".into())));
+    changes.extend((!changes.is_empty()).then(|| call.audit(Verb::DismissRoster, "the last roster".into())));
     let finish = |call: &mut Call| call.confirm(|_| done(Response::Done));
     if changes.is_empty() { finish(call) } else { call.log(changes, finish) }
 }
@@ -142,7 +146,7 @@ fn order(
     call: &mut Call,
     devices: &[DeviceIndex],
     measure: pb::Measure,
-    (action, reason): (&str, &str),
+    (action, reason): (Verb, &str),
 ) -> Vec<Change> {
     if devices.is_empty() {
         return Vec::new();

@@ -10,7 +10,6 @@ use postern_wire::Hash;
 
 use super::listed::ListedPeople;
 use super::newcomers::{NewMissions, Newcomers};
-use super::origins::{Origin, Origins};
 use super::refusal::{self, Settlement};
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
@@ -26,7 +25,9 @@ use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
-use crate::state::{DeviceIndex, Doubt, Footing, Grounds, MissionIndex, NewDevice, Part, State};
+use crate::state::{
+    DeviceIndex, Doubt, Footing, Grounds, MissionIndex, NewDevice, Origin, Part, State, Verb,
+};
 
 /// A few milliseconds of look-ups.
 const DEVICES_A_STEP: DeviceIndex = 4_096;
@@ -166,7 +167,6 @@ struct Comparison {
     population: usize,
     regroupings: Vec<Regrouping>,
     new_zones: usize,
-    origins: Origins,
     kept_in_doubt: Vec<String>,
     ahead: Option<Ahead>,
 }
@@ -187,7 +187,7 @@ impl Comparison {
         }
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
         let missions = directory.missions();
-        let grounds = |mission| self.origins.grounds(state, index, mission);
+        let grounds = |mission| state.grounds(index, mission);
         let is_from_roster = |it| missions.membership(index, it).is_some() && grounds(it).named.is_none();
         let stated = listed.map(|it| &it.zone).filter(|it| !it.is_empty()).unwrap_or(&device.zone);
         let lent = missions.filled().filter(|it| listed.is_some() && is_from_roster(*it));
@@ -214,7 +214,7 @@ impl Comparison {
             let name = &missions[mission].name;
             let is_left_out = listed?.missions.iter().all(|(other, _)| other != name) && scope.has(mission);
             let Grounds { named, appointed } = is_left_out.then(|| grounds(mission))?;
-            let origin = self.origins.of(state, (index, mission), named?);
+            let origin = state.origin((index, mission), named?);
             let part = missions.part(index, mission);
             let rests_on_record =
                 part == Part::Lead || (part == Part::Member && !missions.fill(mission).covers(stated));
@@ -224,14 +224,14 @@ impl Comparison {
                 check::push_listed(&mut self.kept_in_doubt, || format!("{} in {name}", device.name));
             }
             let leads =
-                self.origins.is_roster(state, (index, mission), named.and(appointed)?).then_some(false);
+                (state.origin((index, mission), named.and(appointed)?) == Origin::Roster).then_some(false);
             Some(as_before(&(name.clone(), Wanted::In(leads))))
         };
         let led = missions.filled().filter_map(named_part);
         let mut regrouping =
             Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)).chain(led))?;
         let vouched = wanted.iter().filter_map(|(name, _)| missions.by_name(name));
-        doubted.extend(vouched.filter(|it| self.origins.is_held(state, index, *it)).map(|it| (it, false)));
+        doubted.extend(vouched.filter(|it| state.is_held_for_origin(index, *it)).map(|it| (it, false)));
         regrouping.doubted = doubted;
         regrouping.is_leaver = listed.is_none()
             && regrouping.parts.len() == missions.ordinary(index).count()
@@ -266,7 +266,7 @@ impl Comparison {
             self.new_zones += usize::from(is_new);
         }
         regrouping.is_from_roster = true;
-        regrouping.carry_grounds_over(state, &self.origins, wanted);
+        regrouping.carry_grounds_over(state, wanted);
         self.regroupings.extend((!regrouping.is_empty()).then_some(regrouping));
         Ok(())
     }
@@ -382,7 +382,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             match &comparison.ahead {
                 None => check_preview(
                     call,
-                    "device sync",
+                    Verb::DeviceSync,
                     sync.shown.filter(|_| has_work),
                     added.members.fingerprint,
                 )?,
@@ -410,7 +410,7 @@ fn take_away_ahead(
     sync: SyncRoster,
     mut ahead: Ahead,
 ) -> Outcome {
-    Parts::of_losses(call, regroupings, "device sync", &sync.reason).log(call, move |call, revocation| {
+    Parts::of_losses(call, regroupings, Verb::DeviceSync, &sync.reason).log(call, move |call, revocation| {
         call.leave_lane();
         ahead.added.members.revocation = revocation;
         Call::enter_lane(Lane::Roster, |_| {
@@ -438,11 +438,11 @@ fn carry_out(
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
-        (regroupings.iter().map(|it| it.device).collect(), ("device sync", sync.reason));
+        (regroupings.iter().map(|it| it.device).collect(), (Verb::DeviceSync, sync.reason));
     Parts::of_roster(regroupings, deed.0, &deed.1).log(call, move |call, revocation| {
         let audit = Vec::from_iter(Some(&newcomers.devices).filter(|it| !it.is_empty()).map(|rows| {
             let subject = format!("{}: {}", check::count(rows.len(), "joiner"), names::of_import(rows));
-            call.audit_with_reason(deed.0, subject, &deed.1)
+            call.line(deed.0, subject).because(&deed.1).into()
         }));
         let finish = move |call: &mut Call| {
             // A new device starts as a plain member of its first mission.
@@ -475,7 +475,7 @@ fn carry_out(
                 })
             })
         };
-        people.log(call, ("device sync", invite_expiry), move |_| {
+        people.log(call, (Verb::DeviceSync, invite_expiry), move |_| {
             newcomers.issue(Vec::new(), invite_expiry, audit, |_| Call::enter_lane(Lane::Missions, finish))
         })
     })

@@ -4,19 +4,21 @@ use std::collections::BTreeSet;
 use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
-use postern_admin::{AuditEntry, Error, ErrorKind, NodeRequest, Reply, Response, Role};
+use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Response, Role};
 use postern_wire::{BootTime, COMMON, Hash, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
 
+use super::losses::Losses;
 use super::repeats::Attempt;
-use crate::leader::admin::held_up::Losses;
+use crate::leader::admin::restrict::names::note_missions;
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
 use crate::leader::lanes::{Lane, Place};
 use crate::leader::plans::Gist;
 use crate::leader::reign::Reign;
+use crate::leader::signatures::REOPENING_GAP;
 use crate::leader::turn::Turn;
 use crate::proto::Proto;
-use crate::state::{Change, DeviceIndex, Issue, OperatorIndex, Order, State};
+use crate::state::{Change, DeviceIndex, Issue, Line, OperatorIndex, Order, State, Verb};
 
 /// Tells the operator that the wait goes on.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,9 +27,6 @@ const REASSURANCE_INTERVAL: Duration = Duration::from_millis(500);
 const FOLLOW_WAIT_A_ROW: Duration = Duration::from_micros(40);
 /// After this much more, too few custodians are in reach, and the change is called pending.
 const SAVE_WAIT: Duration = Duration::from_secs(2);
-/// A sender gives up what it may have queued before a revocation. An edge opens again this long after that,
-/// so that one whose sense of time is no further behind gives up nothing that it sent after the opening.
-pub(crate) const REOPENING_GAP: Duration = Duration::from_secs(1);
 /// While the time is in doubt, the bounds do not show that the gap has passed.
 const REOPENING_WAIT_MAX: Duration = Duration::from_millis(1_500);
 const AWAITS_TIME: &str = "it is logged, and takes effect before the first delivery, but is pending while the time is \
@@ -257,12 +256,13 @@ impl<'t> Call<'_, 't> {
         self.turn.now >= deadline
     }
 
-    pub(crate) fn audit(&self, action: &str, subject: String) -> Change {
-        self.audit_with_reason(action, subject, "")
+    /// A record of what the operator does now.
+    pub(crate) fn line(&self, verb: Verb, subject: String) -> Line {
+        Line::new(&self.state().operators, self.issue(), verb, subject)
     }
 
-    pub(crate) fn audit_with_reason(&self, action: &str, subject: String, reason: &str) -> Change {
-        Change::Audit(self.audit_entry(action, subject, reason), None)
+    pub(crate) fn audit(&self, verb: Verb, subject: String) -> Change {
+        self.line(verb, subject).into()
     }
 
     /// A revocation, and its line in the audit trail.
@@ -270,7 +270,7 @@ impl<'t> Call<'_, 't> {
         &self,
         request: RequestId,
         measures: Vec<pb::Measure>,
-        action: &str,
+        action: Verb,
         subject: String,
         reason: String,
     ) -> Vec<Change> {
@@ -287,11 +287,11 @@ impl<'t> Call<'_, 't> {
     pub(crate) fn audit_of_revocation(
         &self,
         request: RequestId,
-        action: &str,
+        action: Verb,
         subject: String,
         reason: &str,
     ) -> Change {
-        Change::Audit(self.audit_entry(action, subject, reason), Some(request))
+        self.line(action, subject).because(reason).of_revocation(request).into()
     }
 
     /// Goes on with `then` once the changes are applied. A long request's operator may have been
@@ -301,13 +301,12 @@ impl<'t> Call<'_, 't> {
         mut changes: Vec<Change>,
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
-        crate::leader::admin::authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
+        authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
         super::repeats::check_unspent(self, &mut changes)?;
         super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
-        crate::leader::admin::audit::note_missions(self.state(), &mut changes);
-        crate::leader::admin::audit::mark_as_exact(&mut changes);
+        note_missions(self.state(), &mut changes);
         super::repeats::note_progress(self, &mut changes);
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
@@ -487,15 +486,19 @@ impl<'t> Call<'_, 't> {
         self.so_far.is_unconfirmed = false;
         then(self)
     }
+}
 
-    fn audit_entry(&self, action: &str, subject: String, reason: &str) -> AuditEntry {
-        AuditEntry {
-            at: self.issue().at,
-            operator: self.state().operators.name(self.operator).to_owned(),
-            action: action.to_owned(),
-            subject,
-            reason: reason.to_owned(),
-            revocation: None,
-        }
-    }
+pub(crate) fn authorize(turn: &Turn, reign: &Reign, index: OperatorIndex, needed: Role) -> Result<(), Error> {
+    let operator = &turn.state.operators.all[index];
+    // By the early bound, so that a wrong wall clock cannot lock out those who could confirm the time.
+    let problem = if operator.revoked.is_some() {
+        "is revoked".to_owned()
+    } else if !operator.is_valid(reign.timekeeping().time(turn).early) {
+        "has expired".to_owned()
+    } else if !operator.role.covers(needed) {
+        format!("has the role {:?}, and this needs {needed:?}", operator.role).to_lowercase()
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorKind::Forbidden, format!("operator {:?} {problem}", operator.name)))
 }

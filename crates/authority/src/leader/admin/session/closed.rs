@@ -13,7 +13,7 @@ use crate::leader::diagnosis::restoring::{explain, may_go_on, unheard};
 use crate::leader::opening::UNFOUNDED;
 use crate::leader::reign::Reign;
 use crate::leader::turn::Turn;
-use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State};
+use crate::state::{Change, OperatorIndex, ROOT_OPERATOR, State, Verb};
 
 const NO_TIME: &str = "the time is unknown, so NOTHING of this is logged; `postern authority confirm-time` starts \
     deliveries at once, so first cut off any phone that must not collect";
@@ -259,7 +259,7 @@ pub(crate) fn resume(call: &mut Call, agreed: Option<Resumption>) -> Outcome {
     let placement = call.reign.take_unvouched_placement(call.turn);
     stands.is_resumed |= placement.is_none();
     let mut changes = placement.unwrap_or(vec![Change::Resume]);
-    changes.push(call.audit("authority resume", format!("without {}", stands.unheard.join(", "))));
+    changes.push(call.audit(Verb::ResumeAuthority, format!("without {}", stands.unheard.join(", "))));
     call.log(changes, |call| {
         // A closed log feeds nobody, so the audit entry cannot be waited for.
         call.so_far.is_unconfirmed = false;

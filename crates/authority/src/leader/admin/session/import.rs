@@ -9,7 +9,7 @@ use super::call::{Call, Outcome, when};
 use super::job::{Job, Progress};
 use super::room::check_room;
 use crate::leader::proposer::BULK_IN_FLIGHT_MAX;
-use crate::state::{Batch, Change, Issue, Rows};
+use crate::state::{Batch, Change, Issue, Line, Rows};
 
 /// About 5 ms of work to apply.
 pub(crate) const BATCH_ROWS: usize = 4_096;
@@ -26,8 +26,8 @@ pub(crate) fn import<R: Serialize + Send + 'static>(
     let issue = call.issue();
     // The audit trail finds an entry's rows by their time.
     for change in &mut changes {
-        if let Change::Audit(entry, None) = change {
-            entry.at = issue.at;
+        if let Change::Record(line @ Line { request: None, .. }) = change {
+            line.redate(issue.at);
         }
     }
     let total = rows.len();

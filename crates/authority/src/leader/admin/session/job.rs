@@ -102,7 +102,7 @@ impl<J: Job, F: FnOnce(&mut Call, J, Logged) -> Outcome + Send + 'static> Runnin
             self.progress.report(call, left);
         }
         let request = changes.iter().rev().find_map(|change| match change {
-            Change::Audit(_, request) => *request,
+            Change::Record(line) => line.request,
             _ => None,
         });
         call.log(changes, move |call| {

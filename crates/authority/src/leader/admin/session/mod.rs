@@ -7,6 +7,7 @@ pub(super) mod custodians;
 pub(super) mod dispatch;
 pub(super) mod import;
 pub(super) mod job;
+pub(super) mod losses;
 pub(super) mod pages;
 pub(super) mod queue;
 pub(super) mod repeats;

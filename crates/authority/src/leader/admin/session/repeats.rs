@@ -1,7 +1,7 @@
 //! Gives a late repeat the answer of its first try, where that made no revocation to know it by.
 
 use postern_admin::limits::REASON_BYTES_MAX;
-use postern_admin::{AuditEntry, Error, ErrorKind, FirstAnswer, Request, Response, Role};
+use postern_admin::{Error, ErrorKind, FirstAnswer, Request, Response, Role};
 use postern_wire::{Hash, PublicKey, RequestId, Time, pb};
 
 use super::call::{Call, Outcome, done};
@@ -10,7 +10,7 @@ use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::restrict::revocations;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::proto::Proto;
-use crate::state::{Change, Duty, Rows, State};
+use crate::state::{Change, Duty, Record, Rows, State, Verb};
 
 /// One request under a caller's id, which may be of several.
 ///
@@ -31,7 +31,7 @@ impl Attempt {
 
 /// Rows that are only staged have no line in the audit trail, and are dropped if the request fails.
 pub(super) fn note_progress(call: &Call, changes: &mut Vec<Change>) {
-    let takes_effect = changes.iter().any(|it| matches!(it, Change::Audit(..)));
+    let takes_effect = changes.iter().any(|it| matches!(it, Change::Record(_)));
     if let Some(Attempt { id, .. }) = call.so_far.attempt.as_ref().filter(|_| takes_effect) {
         changes.insert(0, Change::BeginPart(*id));
         changes.push(Change::EndPart(*id));
@@ -114,7 +114,7 @@ fn is_in_force(call: &Call, change: &Change) -> bool {
     let (state, now) = (call.state(), call.time().late);
     let still_runs = |present: Time, anew: Time| now < present && present <= anew;
     match change {
-        Change::Audit(..) => true,
+        Change::Record(_) => true,
         Change::Reinvite { device, issue, expires_at } => {
             let present = &state.directory.devices()[*device];
             present.issue.by == issue.by && still_runs(present.invite_expiry, *expires_at)
@@ -146,7 +146,7 @@ pub(super) fn check_unspent(call: &mut Call, changes: &mut Vec<Change>) -> Resul
         changes.clear();
     }
     let changes_something = changes.iter().any(|change| match change {
-        Change::Audit(..) => false,
+        Change::Record(_) => false,
         Change::Issue(batch) => match &batch.rows {
             Rows::Devices { rows, .. } => !rows.is_empty(),
             Rows::Grants { rows, .. } | Rows::ListedGrants { rows, .. } => !rows.is_empty(),
@@ -174,7 +174,7 @@ pub(super) fn check_unspent(call: &mut Call, changes: &mut Vec<Change>) -> Resul
 /// what was shown unless another command has come between.
 pub(crate) fn check_preview(
     call: &mut Call,
-    action: &str,
+    action: Verb,
     shown: Option<Hash>,
     present: Hash,
 ) -> Result<(), Error> {
@@ -186,12 +186,10 @@ pub(crate) fn check_preview(
         .gist
         .and_then(|gist| call.reign.plans.begun_at(state, gist, shown, now))
         .ok_or(refusal)?;
-    let own = (state.operators.name(call.operator), action);
     let mut since = state.audit.newest_first().map(|it| it.1).take_while(|it| it.at >= begun);
-    let comes_between = |it: &AuditEntry| {
-        (&*it.operator, &*it.action) != own
-            && !it.operator.starts_with('(')
-            && ["device ", "mission ", "grant ", "resume"].iter().any(|verb| it.action.starts_with(verb))
+    let comes_between = |it: &Record| {
+        it.verb.may_outdate_preview()
+            && it.is_among(&state.operators, |issue| (issue.by, it.verb) != (call.operator, action))
     };
     if is_overtaken || since.any(comes_between) {
         return Err(check::refused(

@@ -21,7 +21,7 @@ use postern_names::is_same_name;
 
 use super::call::Call;
 use super::check::{self, Faults};
-use crate::leader::admin::devices::Zones;
+use crate::leader::admin::devices::zones::Zones;
 use crate::leader::admin::roster::people::{self, Meaning};
 use crate::state::{DeviceIndex, GrantIndex, MissionIndex, OperatorIndex, State};
 

@@ -9,7 +9,7 @@ use crate::leader::admin::session::check;
 use crate::leader::opening::MISLED;
 use crate::leader::rotation::{have_saved, patience};
 use crate::proto::Proto;
-use crate::state::{Change, NextKey};
+use crate::state::{Change, NextKey, Verb};
 
 const MAJORITY_WAIT: Duration = Duration::from_secs(5);
 const TOO_FEW: &str = "too few relays are in reach to change the key; repeat this once they are back";
@@ -69,7 +69,7 @@ fn announce(
             signer,
             invite_key: invite_key.filter(|_| voids_invites),
         }));
-        changes.push(call.audit("authority rotate-key", format!("epoch {epoch}")));
+        changes.push(call.audit(Verb::RotateKey, format!("epoch {epoch}")));
     }
     call.log(changes, move |call| {
         call.await_relays(

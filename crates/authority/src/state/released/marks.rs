@@ -8,8 +8,8 @@ use postern_wire::pb::dossier::Kind;
 use postern_wire::{DeviceId, Hash, PublicKey, RequestId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::State;
-use super::operations::{Operation, Progress, What};
+use super::sentences::first_targets;
+use crate::state::{Operation, Progress, State, What};
 
 const MARKS_A_KEY_MAX: usize = 1_024;
 /// In the first byte of a mark's id.
@@ -46,7 +46,7 @@ struct Notes {
 pub struct Marks(pub(crate) Vec<Mark>);
 
 impl Marks {
-    pub(super) fn add(&mut self, new: &Mark) {
+    pub(in crate::state) fn add(&mut self, new: &Mark) {
         let shares_room = |it: &&Mark| it.key == new.key || (it.is_strangers && new.is_strangers);
         let has_room =
             new.id == RequestId::default() || self.0.iter().filter(shares_room).count() < MARKS_A_KEY_MAX;
@@ -55,7 +55,7 @@ impl Marks {
         }
     }
 
-    pub(super) fn lift(&mut self, names: &[(RequestId, PublicKey)]) {
+    pub(in crate::state) fn lift(&mut self, names: &[(RequestId, PublicKey)]) {
         self.0.retain(|mark| !names.contains(&(mark.id, mark.key)));
     }
 }
@@ -65,12 +65,12 @@ fn card_id(stamp: Stamp) -> [u8; 16] {
 }
 
 impl State {
-    pub(super) fn settle(&mut self, stamp: Stamp) {
+    pub(in crate::state) fn settle(&mut self, stamp: Stamp) {
         self.witness(card_id(stamp), Kind::RequestIsJudged(true));
     }
 
     /// The card means nothing any more. But it took a number in the directory, which a replay of the log must take too.
-    pub(super) fn end_first_deferred(&mut self) {
+    pub(in crate::state) fn end_first_deferred(&mut self) {
         if !self.marks.0.is_empty() {
             let mark = self.marks.0.remove(0);
             let id = Hash::of(&[b"postern/1/judgement-id", &mark.key.0, &mark.id.0]).first_half();
@@ -97,7 +97,7 @@ impl State {
             if mark.id.0[0] & ADMINS_ONLY == 0 || whole.is_some() { Role::Revoker } else { Role::Admin };
         let words = whole.map(|it| it.words()).or(mark.words.clone()).unwrap_or_default();
         let id = RequestId(Hash::of(&[b"postern/1/mark", open.last()?]).first_half());
-        let what = What { words, role, request: None };
+        let what = What { first_targets: first_targets(&words), words, role, request: None };
         Some((Operation { id, asker: mark.key, asked_at, what, progress: Progress::Kept }, is_upheld))
     }
 }

@@ -1,0 +1,30 @@
+# Typed operations
+
+## The problem
+
+Permissions depended on parsing the audit trail's English, in nine files. `roster/deeds.rs` read "ana leaves dam and joins ridge", `state/authors.rs` split on `" minutes, "`, and a tab at the end of a subject told an exact entry from an old one. To reword a message could change what `--issued-by` closes. Each change of members could read the whole trail.
+
+The same reaching about had tied the leader into one circle of imports: 111 of its 139 files in 0.6.0, by `tools/check-imports`.
+
+## Records
+
+Each entry of the trail is now a `Record`: a key, a time, a `Verb` and a `Detail`. Its action and its operator's name are written from that, and the handler adds a subject for people. A grant, a membership, a rule or a zone names its record by its `Issue`, which is the same key and time. An index by time replaces the reading of the whole trail.
+
+| option | verdict |
+| --- | --- |
+| Give every grant and membership a list of operations' ids | No. `Issue` is in the layout of every release's log, snapshot and card. It names the same thing already, and a job's parts have a time each, which `--since` needs |
+| Type every subject, and render it when it is shown | No. We went through what decisions read of a *new* entry, and it is three things: the name in a `device add`, whether a confirmation moved the time, and whom a given-up request named. The rest is on cards since 0.6.0. To store each roster's every move twice would buy nothing |
+| Have a leader convert old entries, and log the result | No. A restore brings old cards back at any later time, and the replay of a 0.6.0 log itself needs one of the conversions |
+| **Convert each old entry as it enters the state, by a function of that entry alone** | Chosen. A snapshot, a replay and a restore then agree, and the samples show it byte for byte |
+
+One kind of sentence cannot be read alone. In `Nowak, Quentin leaves dam, Abara, Ola joins ridge`, only the known names say where a mission ends. We first meant to store every possible reading, which is the sentence again in another form. Those sentences matter only for the places that 0.5.0 reserved, so `released/places.rs` converts them together when the first is needed, and again only after a restore has brought more.
+
+A request that is too long to keep had only its words, and `--issued-by` parsed those if a stolen key gave it up. Its first targets now travel beside the words.
+
+The audit's search still reads subjects. It looks for what people have seen, and decides nothing.
+
+## The circle
+
+Six imports made it, each of something low that lived in a high file: a constant that the signer needs, in the admin's `Call`; two readers of the trail, which the tending of rules uses; `Losses`, `Zones` and `authorize`. With those moved, the largest circle is `diagnosis/`, at 15 files. CI fails above 20.
+
+The check follows a name that a module only passes on to the file that defines it. Its first version took `pub(in crate::leader)` for an import, and counted 118.
