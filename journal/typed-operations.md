@@ -23,6 +23,26 @@ A request that is too long to keep had only its words, and `--issued-by` parsed 
 
 The audit's search still reads subjects. It looks for what people have seen, and decides nothing.
 
+## One operation
+
+A repeat was known in five ways: by its revocation's id, by a card with its answer, by a card with its rank in the trail, by a plan that the leader kept in memory and on a third kind of card, and as a held-up request. Two of them each had their own way to tell whether another change had come between, one by ranks and one by the trail's words.
+
+Now there is one stored `Operation`, which is *kept*, *held up*, *begun* or *ended*. It goes into the same entry as its change. Each record names its operation, so "has anything come between?" is one question: is there a later record of another operation? A job's parts write how far it has got, which any later leader can tell.
+
+| option | verdict |
+| --- | --- |
+| A card for every request | No. No card ever goes away, and each relay has all. It would double what the trail costs, for requests that no repeat could need |
+| Commands' operations in the log alone | No. An old backup would bring back counts that were heard since, and a restore would lose those that were not |
+| **A card for each id, 256 shared ones for commands, and none where nothing is open** | Chosen. The number of cards is what it was |
+| One operation for all that a caller does under one id | No. Another operator's change between two of its requests would refuse the second, on its first try |
+| Store a job's plan, for any leader to finish | No, as [before](long-jobs.md). What is left follows from the state, and a stored plan can go stale |
+
+A request that has made a revocation under its caller's id still has that revocation for its stored result. Relays witness it anyway, and a card beside it would only be a second truth. So `revoke`, `replace` and `quarantine` still ask whether their revocation exists.
+
+**Cost.** The leader no longer keeps plans in memory, so a retyped command's lists have their first 32 lines under any leader, where that was so only under a new one. The counts are whole, and so are the lists of a command that retries by itself. Each record's card is about 45 bytes longer, by its layout.
+
+0.6.0's three kinds of card are read as operations. A sample that 0.6.0 wrote, with each kind, replays to the bytes of its snapshot.
+
 ## The circle
 
 Six imports made it, each of something low that lived in a high file: a constant that the signer needs, in the admin's `Call`; two readers of the trail, which the tending of rules uses; `Losses`, `Zones` and `authorize`. With those moved, the largest circle is `diagnosis/`, at 15 files. CI fails above 20.

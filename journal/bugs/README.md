@@ -424,7 +424,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-714 | closed | [a mission's end is refused, and carried out](permit-714-missions-end-refused-and-carried-out.md) | [test_missions_end_is_refused_and_carried_out](../../regressions/tests/permission/test_missions_end_is_refused_and_carried_out.py) |
 | permit-721 | closed | [a return under 0.5.0 hides a thief's place from `--issued-by`](permit-721-return-under-0.5.0-hides-a-thiefs-place.md) | [test_return_under_0_5_hides_a_thiefs_place](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_place.py) |
 | permit-722 | closed | [the waiting orders of a lead who stepped down under 0.5.0 are lost](permit-722-lead-changed-under-0.5.0-loses-its-orders.md) | [test_lead_changed_under_0_5_loses_its_waiting_orders](../../regressions/tests/permission/test_lead_changed_under_0_5_loses_its_waiting_orders.py) |
-| permit-751 | **open** | [a roster that is repeated over an hour after its commit counts as a new sync](permit-751-late-roster-counts-as-a-new-sync.md) | `a_pending_roster_keeps_its_counts_for_a_repeat_that_comes_hours_later`, `the_next_sync_of_the_same_file_reports_no_leaver_again` |
+| permit-751 | closed | [a roster that is repeated over an hour after its commit counts as a new sync](permit-751-late-roster-counts-as-a-new-sync.md) | `a_roster_that_comes_again_hours_later_tells_once_what_its_unanswered_run_did`, `a_pending_roster_keeps_its_counts_for_a_repeat_under_its_key_that_comes_hours_later`, `the_next_sync_of_the_same_file_reports_no_leaver_again` |
 | permit-753 | closed | [a restore before the upgrade has lost who gave a zone](permit-753-old-restore-has-lost-a-zones-author.md) |  |
 | permit-754 | closed | [after a restore, a roster in parts leaves a returning member's edges closed](permit-754-roster-in-parts-reopens-no-restored-hold.md) | `a_roster_in_parts_reopens_the_edges_of_one_whose_leaving_a_restore_has_brought_back` |
 | permit-810 | closed | [a return to the roster hid a lead whom a thief had appointed under 0.5.0](permit-810-return-under-0.5.0-hides-a-thiefs-lead.md) | [test_return_under_0_5_hides_a_thiefs_lead](../../regressions/tests/permission/test_return_under_0_5_hides_a_thiefs_lead.py) |

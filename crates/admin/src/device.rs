@@ -109,6 +109,8 @@ pub struct DevicesAdded {
     /// Only in a list of a mission's invites.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_out: Option<LeftOut>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_run: Option<crate::EarlierRun>,
 }
 
 /// The members that have not joined, and whose invite has expired or is another operator's.

@@ -91,6 +91,8 @@ pub struct GrantsAdded {
     pub changes: Vec<GrantChange>,
     /// The revocation that withdraws or reopens, which may still be pending.
     pub revocation: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_run: Option<crate::EarlierRun>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

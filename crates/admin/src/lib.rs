@@ -38,7 +38,7 @@ pub use mission::*;
 pub use node::*;
 pub use operator::*;
 pub use page::{Page, Paging, SearchQuery};
-pub use plan::Plan;
+pub use plan::{EarlierRun, Plan};
 pub use relay::*;
 pub use report::*;
 pub use response::{Answer, KnownNames, Response};

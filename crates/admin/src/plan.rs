@@ -1,11 +1,13 @@
 //! Keeps a change's counts true when its request is repeated.
 //!
 //! A repeat finds little or nothing left to do, and counts only that. So the leader says what it is about to do before
-//! it logs anything, and the client remembers that across its attempts. The leader remembers it too, for a
-//! command that is run again.
+//! it logs anything, and the client remembers that across its attempts. The request's operation has it too,
+//! for a command that is run again.
 
-use postern_wire::Hash;
+use postern_wire::{Hash, Time};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use utoipa::ToSchema;
 
 use crate::{DevicesAdded, EdgesChanged, GrantsAdded, MembersChanged, MissionsSet, Request, Response};
 
@@ -17,17 +19,23 @@ impl Request {
         self.wants_plan().into_iter().for_each(|wanted| *wanted = true);
     }
 
-    /// The same for every run of one command. `None` unless it asks for a plan or has had a preview.
-    pub fn gist(&mut self) -> Option<Hash> {
-        let is_previewed = self.shown().is_some_and(|it| it.is_some());
-        let mut gist =
-            self.wants_plan().is_some_and(|wanted| *wanted || is_previewed).then(|| self.clone())?;
+    /// The same for every run of one command.
+    pub fn gist(&self) -> Hash {
+        let mut gist = self.clone();
         gist.set_id(Default::default());
         gist.shown().into_iter().for_each(|it| *it = None);
         if let Self::SetMissions(set) = &mut gist {
             set.ended_max = None;
         }
-        Some(Hash::of(&[&gist.into_frames().concat()]))
+        Hash::of(&[&gist.into_frames().concat()])
+    }
+
+    /// The name of its variant, as frames have it.
+    pub fn kind(&self) -> String {
+        match serde_json::to_value(self) {
+            Ok(Value::Object(one)) => one.into_iter().map(|(name, _)| name).collect(),
+            other => other.unwrap_or_default().to_string(),
+        }
     }
 
     fn shown(&mut self) -> Option<&mut Option<Hash>> {
@@ -52,6 +60,26 @@ impl Request {
     }
 }
 
+/// What the same rows set out to do over an hour ago, in a run whose answer never reached its caller. Nothing tells
+/// a late repeat from the next night's run, so the answer has both runs' counts, apart.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierRun {
+    #[schema(value_type = u64)]
+    pub asked_at: Time,
+    /// This and the next two: devices.
+    pub added: usize,
+    pub corrected: usize,
+    pub leavers: usize,
+    /// This and the next: memberships.
+    pub joined: usize,
+    pub left: usize,
+    /// This and the rest: edges.
+    pub ended: usize,
+    pub granted: usize,
+    pub renewed: usize,
+    pub shortened: usize,
+}
+
 /// The most that any attempt at one request has set out to do.
 #[derive(Debug, Clone, Default)]
 pub struct Plan(Option<Response>);
@@ -73,25 +101,28 @@ impl Plan {
         self.0.is_none()
     }
 
-    /// Whether it comes from rows, which a job may bring again each night.
-    pub fn is_of_rows(&self) -> bool {
-        matches!(self.0, Some(Response::DevicesAdded(_) | Response::GrantsAdded(_)))
-    }
-
-    /// Whether it makes a revocation, and so may be pending for long.
-    pub fn needs_commit(&self) -> bool {
-        let edges = |it: &EdgesChanged| it.ended + it.reopened;
-        let members = |it: &MembersChanged| it.left + it.kept_out + edges(&it.edges) > 0;
-        match &self.0 {
-            Some(Response::MembersChanged(it)) => members(it),
-            Some(Response::DevicesAdded(it)) => members(&it.members),
-            Some(Response::MissionsSet(it)) => edges(&it.edges) > 0,
-            Some(Response::GrantsAdded(it)) => it.regranted + it.withdrawn + it.shortened > 0,
-            _ => false,
+    /// Only for a plan of rows, which a job may bring again each night.
+    pub fn into_earlier_run(self, asked_at: Time) -> Option<EarlierRun> {
+        let none = EarlierRun { asked_at, ..Default::default() };
+        match self.0? {
+            Response::DevicesAdded(DevicesAdded { added, corrected, members, .. }) => {
+                let MembersChanged { leavers, joined, left, edges, .. } = members;
+                Some(EarlierRun { added, corrected, leavers, joined, left, ended: edges.ended, ..none })
+            }
+            Response::GrantsAdded(GrantsAdded {
+                granted, regranted, renewed, withdrawn, shortened, ..
+            }) => Some(EarlierRun {
+                granted: granted + regranted,
+                renewed,
+                ended: withdrawn,
+                shortened,
+                ..none
+            }),
+            _ => None,
         }
     }
 
-    /// With all of its counts, and the starts of its lists.
+    /// With all of its counts, and the starts of its lists. An empty plan has no text.
     pub fn to_brief_json(&self) -> String {
         fn shorten(value: &mut Value) {
             match value {
@@ -100,7 +131,7 @@ impl Plan {
                 _ => {}
             }
         }
-        let mut value = serde_json::to_value(&self.0).unwrap_or_default();
+        let Some(Ok(mut value)) = self.0.as_ref().map(serde_json::to_value) else { return String::new() };
         shorten(&mut value);
         value.to_string()
     }
@@ -121,13 +152,25 @@ impl Plan {
             (Some(Response::GrantsAdded(plan)), Response::GrantsAdded(last)) => {
                 // A restriction has overtaken the rows that only the repeat has passed over.
                 let overtaken = last.skipped_count.saturating_sub(plan.skipped_count);
-                let GrantsAdded { revocation, skipped, skipped_count, .. } = last;
+                let GrantsAdded { revocation, skipped, skipped_count, earlier_run, .. } = last;
                 let granted = plan.granted.saturating_sub(overtaken);
-                Response::GrantsAdded(GrantsAdded { granted, revocation, skipped, skipped_count, ..plan })
+                Response::GrantsAdded(GrantsAdded {
+                    granted,
+                    revocation,
+                    skipped,
+                    skipped_count,
+                    earlier_run,
+                    ..plan
+                })
             }
             (Some(Response::DevicesAdded(plan)), Response::DevicesAdded(last)) => {
                 let members = members(plan.members, &last.members);
-                Response::DevicesAdded(DevicesAdded { members, invites: last.invites, ..plan })
+                Response::DevicesAdded(DevicesAdded {
+                    members,
+                    invites: last.invites,
+                    earlier_run: last.earlier_run,
+                    ..plan
+                })
             }
             (_, answer) => answer,
         }

@@ -42,7 +42,7 @@ impl Shelved {
         let request = asked.request.map(|it| it.into_frame(asked.once).into());
         let what = What { words: asked.words, first_targets: asked.first_targets, role: asked.role, request };
         let paper = pb::KeptRequest { asker: asker.to_bytes(), signed, sealed: Default::default(), ..paper };
-        let operation = Operation { id, asker, asked_at, what, progress: Progress::Kept };
+        let operation = Operation { id, asker, asked_at, is_retyped: false, what, progress: Progress::Kept };
         Some(Self { operation, paper: Some(paper), is_upheld: false })
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use postern_admin::{Action, Request};
-use postern_wire::MissionTag;
+use postern_wire::{MissionTag, RequestId};
 
 use super::proposer::{Proposer, Ticket};
 use crate::state::{DeviceIndex, OperatorIndex, State};
@@ -55,6 +55,7 @@ pub(super) struct Place {
 /// How far a job has come.
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
+    pub operation: RequestId,
     pub action: &'static str,
     pub operator: OperatorIndex,
     pub done: u64,

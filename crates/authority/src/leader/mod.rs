@@ -18,7 +18,6 @@ mod lanes;
 mod leases;
 mod opening;
 mod placements;
-mod plans;
 mod proposer;
 mod raises;
 mod rank;

@@ -14,7 +14,6 @@ use super::chores::Chores;
 use super::gathering::Gathering;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
-use super::plans::Plans;
 use super::proposer::{Proposer, Ticket};
 use super::relays::Relays;
 use super::tending::Tending;
@@ -28,7 +27,6 @@ pub(crate) struct Reign {
     pub(super) log: Proposer,
     pub(super) tending: Tending,
     pub(super) lanes: Lanes,
-    pub(super) plans: Plans,
     /// The revocations of the replacements whose commit no operator has been told of.
     pub(super) unreported_replacements: BTreeSet<u64>,
     /// The number of the last revocation that an earlier leader logged.
@@ -44,8 +42,10 @@ pub(crate) struct Reign {
     pub(super) coming_missions: Vec<Weak<Looks>>,
     backdated_to: Option<Time>,
     gathering: Gathering,
-    /// The last proposal that moves an operation on. The next waits for it, so each sees what the last has held.
+    /// The last proposal that moves a held-up operation on. The next waits for it, so each sees what the last has held.
     pub(super) operating: Ticket,
+    /// The last proposal that says of an operation that its asker has heard the answer.
+    pub(super) closing: Ticket,
     /// The held-up operations that this leader has weighed with a whole log, and found still to be done.
     pub(super) confirmed_holds: BTreeSet<RequestId>,
 }
@@ -57,7 +57,6 @@ impl Reign {
             log: Proposer::begin(now, entropy, state.restore.is_from_backup),
             tending: Tending::default(),
             lanes: Lanes::default(),
-            plans: Plans::default(),
             unreported_replacements: BTreeSet::new(),
             revocations_inherited: state.revocations.latest(),
             floors: BTreeMap::new(),
@@ -70,6 +69,7 @@ impl Reign {
             backdated_to: None,
             gathering: Gathering::default(),
             operating: Ticket::default(),
+            closing: Ticket::default(),
             confirmed_holds: BTreeSet::new(),
         }
     }

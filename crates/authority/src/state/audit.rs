@@ -222,7 +222,7 @@ impl Audit {
     }
 }
 
-fn rank_at(time: Time) -> u64 {
+pub(super) fn rank_at(time: Time) -> u64 {
     time.0.saturating_mul(RANKS_A_MILLISECOND)
 }
 

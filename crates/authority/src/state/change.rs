@@ -297,14 +297,15 @@ pub(crate) enum Change {
         order: Order,
         now: Time,
     },
-    /// What the operator with this key was told of a request that made no revocation. The first note stands.
+    /// Only in logs of release 0.6.0: what the operator with this key was told of a request that made no revocation.
     NoteAnswer(PublicKey, RequestId, Proto<pb::AnswerDossier>),
     /// Only in logs of release 0.6.0: what was held up under these has been repeated or given up.
     Settle(Vec<Stamp>),
     /// Only in logs of release 0.6.0, which issued regrants again for senders on 0.4.0 when the time stepped forward.
     RedateRegrants,
+    /// Only in logs of release 0.6.0.
     NotePlan(Proto<pb::PlanDossier>),
-    /// This and the next enclose the changes of a request that is to be done once.
+    /// Only in logs of release 0.6.0: this and the next enclose the changes of a request that is to be done once.
     BeginPart(RequestId),
     EndPart(RequestId),
     NoteRosterFault(Proto<pb::RosterFaultDossier>),

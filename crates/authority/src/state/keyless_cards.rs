@@ -221,6 +221,10 @@ impl State {
         })
     }
 
+    pub(super) fn kind_on(&self, card: [u8; 16]) -> Option<&Kind> {
+        self.directory.keyless_card(card)?.dossier.0.kind.as_ref()
+    }
+
     pub(super) fn witness(&mut self, id: [u8; 16], kind: Kind) {
         let dossier = pb::Dossier { kind: Some(kind) };
         let is_news = self.directory.keyless_card(id).is_none_or(|known| known.dossier.0 != dossier);
@@ -249,17 +253,15 @@ impl State {
                 Some(())
             }
             Some(Kind::ListHeldUpAt(_)) => Some(()),
-            Some(Kind::Operation(_)) => {
-                self.operations.forget(id.0);
+            Some(Kind::Operation(_) | Kind::Plan(_)) => {
+                self.operations.take_card(id.0, &opened);
                 Some(())
             }
             Some(Kind::Setback(step)) => {
                 self.directory.dates.adopt(step);
                 Some(())
             }
-            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_) | Kind::Plan(_)) => {
-                Some(())
-            }
+            Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_)) => Some(()),
             Some(Kind::RosterFault(_)) => Some(()),
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);

@@ -4,7 +4,6 @@
 //! `audit`; `revocations` and `directory`; `change`. What spans parts is a method of [`State`], here or in
 //! `restrict` and `keyless_cards`.
 
-mod answers;
 mod audit;
 mod authors;
 mod blind_dates;
@@ -20,7 +19,6 @@ mod operations;
 mod operators;
 mod origins;
 mod people;
-mod plans;
 mod records;
 pub(crate) mod released;
 mod restore;
@@ -50,7 +48,7 @@ use keys::KeyRecords;
 pub(crate) use keys::{Keys, NextKey};
 pub(crate) use measures::{describe, measure, subjects};
 use operations::Operations;
-pub(crate) use operations::{Hold, Operation, Outcome, Progress, What};
+pub(crate) use operations::{Hold, Name, Operation, Outcome, Progress, Run, What};
 pub(crate) use operators::{Issue, Operator, OperatorIndex, Operators, ROOT_OPERATOR, UNKNOWN_OPERATOR};
 pub(crate) use origins::Origin;
 pub(crate) use records::{Detail, GIVEN_UP, Line, Record, Verb};
@@ -239,6 +237,8 @@ impl State {
         }
         let touched = image.touched.unwrap_or_else(|| Touched::recall(&directory));
         touched.is_within(directory.devices().len()).then_some(()).ok_or(FormatError::Dangling)?;
+        let mut operations = image.version_7.operations;
+        directory.keyless_cards().for_each(|(card, dossier)| operations.take_card(card, dossier));
         Ok(Self {
             lead: image.lead,
             rank: image.rank,
@@ -258,7 +258,7 @@ impl State {
             is_replaying_release: false,
             restore: image.restore,
             clearances: image.clearances,
-            operations: image.version_7.operations,
+            operations,
             marks: image.version_4.marks,
         })
     }

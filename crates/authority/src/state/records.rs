@@ -124,6 +124,8 @@ impl Verb {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
+    /// Absent for what the network does by itself, and before release 0.7.0.
+    pub operation: Option<RequestId>,
     pub by: Author,
     pub at: Time,
     pub verb: Verb,
@@ -205,7 +207,7 @@ impl Line {
     pub(crate) fn new(operators: &Operators, Issue { by, at }: Issue, verb: Verb, subject: String) -> Self {
         let author = if by == UNKNOWN_OPERATOR { Author::Network } else { Author::Key(operators.id(by)) };
         Self::written(
-            Record { by: author, at, verb, detail: Detail::None },
+            Record { operation: None, by: author, at, verb, detail: Detail::None },
             operators.name(by),
             verb.words(),
             subject,
@@ -215,7 +217,7 @@ impl Line {
     /// For what no operator has asked for. `by` says who has brought it about.
     pub(crate) fn of_network(at: Time, by: &str, verb: Verb, action: &str, subject: String) -> Self {
         Self::written(
-            Record { by: Author::Network, at, verb, detail: Detail::None },
+            Record { operation: None, by: Author::Network, at, verb, detail: Detail::None },
             &format!("({by})"),
             action,
             subject,

@@ -4,6 +4,7 @@
 //! this file, and convert it in [`image`].
 
 pub(super) mod marks;
+pub(super) mod notes;
 pub(super) mod places;
 pub(super) mod sentences;
 pub(crate) mod zones;

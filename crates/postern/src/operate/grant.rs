@@ -295,6 +295,7 @@ fn describe(added: &GrantsAdded, dry_run: bool) -> String {
     if added.withdrawn > 0 {
         summary += &format!(" {}", mission::held_mail(added.waiting, added.waiting_files));
     }
+    summary.extend(added.earlier_run.iter().map(super::roster_file::describe_earlier_run));
     summary.extend(
         added.objection.iter().map(|objection| format!(" This would be refused, since {objection}.")),
     );

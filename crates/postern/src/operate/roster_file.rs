@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, PeopleMatched};
+use postern_admin::{DevicesAdded, EarlierRun, PeopleMatched, utc_date};
 use postern_operator::Client;
 use postern_operator::sheet::{Mapping, Problems, Roster};
 use serde_json::{Value, json};
@@ -69,7 +69,7 @@ impl RosterFile {
 
 /// The lines about who is new, what has become of namesakes and new names, and invites.
 pub(super) fn describe_people(
-    DevicesAdded { added, names, people, renewed_invites, others_invites, .. }: &DevicesAdded,
+    DevicesAdded { added, names, people, renewed_invites, others_invites, earlier_run, .. }: &DevicesAdded,
 ) -> String {
     let PeopleMatched { identified, said_to_have_left, renamed, namesakes, moved_by_name, resumed, .. } =
         people;
@@ -110,7 +110,30 @@ pub(super) fn describe_people(
             ),
         ),
     ];
-    lines.into_iter().filter(|(count, _)| *count > 0).map(|(_, line)| format!("\n  {line}")).collect()
+    let lines = lines.into_iter().filter(|(count, _)| *count > 0).map(|(_, line)| format!("\n  {line}"));
+    lines.chain(earlier_run.iter().map(describe_earlier_run)).collect()
+}
+
+/// On a line of its own.
+pub(super) fn describe_earlier_run(run: &EarlierRun) -> String {
+    let counts = [
+        (run.added, "device", "added"),
+        (run.corrected, "device", "corrected"),
+        (run.leavers, "device", "taken off the roster"),
+        (run.joined, "membership", "begun"),
+        (run.left, "membership", "ended"),
+        (run.granted, "edge", "granted"),
+        (run.renewed, "edge", "renewed"),
+        (run.shortened, "edge", "shortened"),
+        (run.ended, "edge", "ended"),
+    ];
+    let told = counts.into_iter().filter(|it| it.0 > 0);
+    let told =
+        String::from_iter(told.map(|(number, noun, what)| format!("; {} {what}", count(number, noun))));
+    format!(
+        "\n  The same rows were sent at {}, and that run never got its answer{told}.",
+        utc_date(run.asked_at)
+    )
 }
 
 /// Adds the fields that both commands have to `own`.
@@ -119,7 +142,8 @@ pub(super) fn summary(answer: &DevicesAdded, invites_file: Option<&Path>, mut ow
         answer;
     let shared = json!({
         "added": added, "names": names, "corrected": corrected, "unchanged": unchanged, "people": people,
-        "renewed_invites": renewed_invites, "others_invites": others_invites, "invites_file": invites_file
+        "renewed_invites": renewed_invites, "others_invites": others_invites, "invites_file": invites_file,
+        "earlier_run": answer.earlier_run
     });
     shared.as_object().into_iter().flatten().for_each(|(field, value)| own[field] = value.clone());
     own

@@ -32,10 +32,10 @@ use crate::guide;
 use crate::state::{Change, OperatorIndex, State};
 use audit::refusals::{Refusal, Refusals};
 use held_up::Weighing;
+use session::attempt::Attempt;
 use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task, authorize};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
-use session::repeats::Attempt;
 
 #[derive(Default)]
 pub(super) struct Sessions {
@@ -196,7 +196,7 @@ impl Session {
 
     /// Takes one step.
     fn work(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId) {
-        let request = match std::mem::replace(&mut self.phase, Phase::Idle) {
+        let mut request = match std::mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Idle if !self.can_start(turn, link) => return,
             Phase::Idle => {
                 let Some(frame) = self.frames.pop() else { return };
@@ -227,7 +227,10 @@ impl Session {
                 return self.phase = waiting;
             }
         };
-        if session::closed::must_wait(&request, self.operator, turn, reign) {
+        // It would else be told again what its last run has heard.
+        let follows_answer =
+            request.wants_plan().is_some_and(|it| *it) && !reign.log.is_applied(reign.closing);
+        if follows_answer || session::closed::must_wait(&request, self.operator, turn, reign) {
             return self.phase = Phase::Parked(request);
         }
         match Lane::of(&request).map(|lane| reign.lanes.admit(lane, turn.state, &reign.log)) {
@@ -252,20 +255,23 @@ impl Session {
         // A status says whose view it is, and must be there to look at while the log is stuck.
         let is_proven = !reign.opening().is_informed()
             || matches!(request, Request::Status | Request::ListRelays | Request::ListKeepers);
-        let once = self.once;
-        let attempt =
-            once.zip(self.deed.as_ref()).map(|(id, deed)| Attempt::of(turn.state, self.key, id, deed));
+        let is_rows = request.is_rows();
+        let attempt = match is_rows {
+            true => Attempt::default(),
+            false => Attempt::of(
+                turn.state,
+                self.key,
+                &mut request,
+                self.once,
+                std::mem::take(&mut self.rows_hash),
+            ),
+        };
         let list = request.list().filter(|_| request.cuts_off()).map(|it| it.digest);
-        self.so_far = SoFar { is_proven, lane, once, attempt, list, ..SoFar::nothing(request.role()) };
+        self.so_far = SoFar { is_proven, lane, attempt, list, ..SoFar::nothing(request.role()) };
         let operator = self.operator.ok_or_else(unknown_key);
         let allowed = operator
             .and_then(|operator| authorize(turn, reign, operator, self.so_far.role).map(|()| operator));
         let rows = std::mem::replace(&mut self.rows, Ok(RowsAhead::default()));
-        let is_rows = request.is_rows();
-        if !is_rows {
-            let rows = std::mem::take(&mut self.rows_hash);
-            self.so_far.gist = self.operator.zip(request.gist().map(|it| Hash::of(&[&rows.0, &it.0])));
-        }
         let admitted = allowed.and_then(|operator| {
             let call = &Call { turn, reign, link, operator, so_far: &mut self.so_far };
             session::closed::check_request(call, &request)?;
@@ -317,27 +323,24 @@ impl Session {
                 let outcome = call.confirm(|_| Ok(Step::Done(response)));
                 self.go_on(turn, reign, link, operator, outcome);
             }
-            Ok(Step::Done(mut response)) => {
-                if let Some(gist) = self.so_far.gist {
-                    *response = reign.plans.complete((turn, &mut reign.log), gist, *response);
-                }
-                self.answer(turn, reign, link, turn.state.steps.encode(&Reply::Done(*response)))
+            Ok(Step::Done(response)) => {
+                let whole =
+                    Call { turn, reign, link, operator, so_far: &mut self.so_far }.complete(*response);
+                self.answer(turn, reign, link, turn.state.steps.encode(&Reply::Done(whole)))
             }
             Ok(Step::Encoded(reply)) => self.answer(turn, reign, link, reply),
             Err(error) => {
-                let error = session::closed::qualify(
-                    &Call { turn, reign, link, operator, so_far: &mut self.so_far },
-                    error,
-                );
+                let call = &mut Call { turn, reign, link, operator, so_far: &mut self.so_far };
+                let error = session::closed::qualify(call, error);
+                if error.kind != ErrorKind::Unavailable {
+                    call.note_heard();
+                }
                 self.turn_away(turn, reign, link, error);
             }
         }
     }
 
     fn turn_away(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId, error: Error) {
-        if let Some(gist) = self.so_far.gist.filter(|_| error.kind != ErrorKind::Unavailable) {
-            reign.plans.forget((turn, &mut reign.log), gist);
-        }
         if let Some(deed) =
             self.deed.take_if(|_| matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Refused))
         {

@@ -23,7 +23,7 @@ pub(super) fn as_problems(view: View) -> Vec<Problem> {
         .shelf
         .all()
         .filter(|it| it.is_unweighed(state) && state.operators.by_key(it.operation.asker).is_some());
-    let mut all = Vec::from_iter(state.operations.under_way().chain(kept.map(|it| &it.operation)));
+    let mut all = Vec::from_iter(state.operations.held_up().chain(kept.map(|it| &it.operation)));
     all.sort_by_key(|it| (it.hold().is_some_and(|it| !it.closes_everything), it.asked_at));
     let code = |it: &Operation| {
         if it.hold().is_none_or(|it| it.closes_everything) { "restriction_held_up" } else { "mail_held" }

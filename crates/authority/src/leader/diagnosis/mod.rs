@@ -9,6 +9,7 @@ pub(super) mod disks;
 mod doubts;
 mod ends;
 mod held_up;
+mod jobs;
 mod links;
 mod naming;
 mod network;
@@ -25,7 +26,6 @@ use std::collections::BTreeSet;
 use postern_admin::{AuthorityNode, Condition, Diagnosis, NodeState, Problem};
 use postern_wire::{BootTime, PublicKey, RelayId, Release};
 
-use super::lanes::Standing;
 use super::reign::Reign;
 use super::wording::{argument, problem};
 use crate::genesis::{Contact, Past};
@@ -119,10 +119,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     }
     problems.extend(doubts::problems(view.state));
     notes.extend(mixed_versions(view, &authority));
-    notes.extend(view.reign.lanes.jobs().map(|Standing { action, operator, done, total }| {
-        let (name, percent) = (view.state.operators.name(operator), 100 * done / total.max(1));
-        problem("job_running", format!("a long job of operator {name:?} is {percent}% done: {action}"), None)
-    }));
+    notes.extend(jobs::notes(view));
     if view.state.directory.devices().len() == 0 && survey.copies.known {
         let message = "there is no device yet; invite one with `postern device add NAME --mission MISSION`";
         notes.push(problem("no_devices", message, None));

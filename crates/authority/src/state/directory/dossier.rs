@@ -128,6 +128,10 @@ impl Directory {
         self.keyless.values().map(|card| &card.dossier.0)
     }
 
+    pub(in crate::state) fn keyless_cards(&self) -> impl Iterator<Item = ([u8; 16], &pb::Dossier)> {
+        self.keyless.iter().map(|(id, card)| (*id, &card.dossier.0))
+    }
+
     /// Without a `revision` the dossier is new.
     pub(in crate::state) fn set_keyless_card(
         &mut self,

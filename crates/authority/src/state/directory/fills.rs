@@ -73,17 +73,13 @@ impl Leavings<'_> {
             || self.led_until_unlisted(device, self.missions.tag(mission))
     }
 
-    /// Each place that can ever be such a one, and some more.
-    pub(in crate::state) fn ever_reserved(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
-        let all = self.holds.leavings().chain(self.holds.reinstated.keys().copied());
-        all.filter_map(move |(phone, tag)| {
-            Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
-        })
-    }
-
     /// All of those.
     pub(crate) fn reserved_by_release(self) -> impl Iterator<Item = (DeviceIndex, MissionIndex)> {
-        self.ever_reserved().filter(move |it| self.was_reserved_by_release(it.0, it.1))
+        let all = self.holds.leavings().chain(self.holds.reinstated.keys().copied());
+        let places = all.filter_map(move |(phone, tag)| {
+            Some((self.devices.holder(self.devices.by_id(phone)?), self.missions.by_tag(tag)?))
+        });
+        places.filter(move |it| self.was_reserved_by_release(it.0, it.1))
     }
 
     /// Those of them whose names were suspended there when they left the roster, and have yet to return.

@@ -98,6 +98,9 @@ impl State {
         let words = whole.map(|it| it.words()).or(mark.words.clone()).unwrap_or_default();
         let id = RequestId(Hash::of(&[b"postern/1/mark", open.last()?]).first_half());
         let what = What { first_targets: first_targets(&words), words, role, request: None };
-        Some((Operation { id, asker: mark.key, asked_at, what, progress: Progress::Kept }, is_upheld))
+        Some((
+            Operation { id, asker: mark.key, asked_at, is_retyped: false, what, progress: Progress::Kept },
+            is_upheld,
+        ))
     }
 }

@@ -33,7 +33,13 @@ pub(in crate::state) fn record(entry: &AuditEntry) -> Record {
         Verb::ResumeDeliveries => subject.strip_prefix("without: ").map(first_targets).map(Detail::GivenUp),
         _ => None,
     };
-    Record { by: Author::Name(operator.clone()), at: *at, verb, detail: detail.unwrap_or(Detail::None) }
+    Record {
+        operation: None,
+        by: Author::Name(operator.clone()),
+        at: *at,
+        verb,
+        detail: detail.unwrap_or(Detail::None),
+    }
 }
 
 /// As in `2 devices: ana, ben` or `1,200 new zones`.

@@ -145,28 +145,34 @@ fn a_pending_leaving_keeps_its_counts_for_a_repeat_that_comes_hours_later() {
     }
 }
 
-/// The counts of a roster with one leaver, which is sent again hours after a commit that nobody has heard of.
-fn leavers_in_late_roster() -> usize {
+/// The answers to a roster with one leaver, which is sent twice more, hours after a commit that nobody has heard of.
+fn late_roster(ask: fn(&mut Rig, &Request) -> Result<Response, Error>) -> [DevicesAdded; 2] {
     let mut rig = ridge();
     let sync = with_plan(roster(&[("hq", "ridge", false), ("ben", "ridge", false)]));
     rig.relays.iter_mut().for_each(|it| it.silent = true);
-    assert_eq!(rig.ask(sync.clone()).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(ask(&mut rig, &sync).unwrap_err().kind, ErrorKind::Unavailable);
     rig.relays.iter_mut().for_each(|it| it.silent = false);
     rig.run(seconds(15));
     rig.now = rig.now + seconds(3 * 3_600);
     rig.run(seconds(30));
-    ask!(rig, sync => DevicesAdded).members.leavers
+    [(); 2].map(|()| DevicesAdded::from_response(ask(&mut rig, &sync).unwrap()).unwrap())
 }
 
 #[test]
 fn the_next_sync_of_the_same_file_reports_no_leaver_again() {
-    assert_eq!(leavers_in_late_roster(), 0);
+    assert_eq!(late_roster(|rig, it| rig.ask(it.clone())).map(|it| it.members.leavers), [0, 0]);
 }
 
 #[test]
-#[should_panic(expected = "permit-751")]
-fn a_pending_roster_keeps_its_counts_for_a_repeat_that_comes_hours_later() {
-    assert_eq!(leavers_in_late_roster(), 1, "permit-751");
+fn a_roster_that_comes_again_hours_later_tells_once_what_its_unanswered_run_did() {
+    let answers = late_roster(|rig, it| rig.ask(it.clone()));
+    assert_eq!(answers.map(|it| it.earlier_run.map(|it| it.leavers)), [Some(1), None], "permit-751");
+}
+
+#[test]
+fn a_pending_roster_keeps_its_counts_for_a_repeat_under_its_key_that_comes_hours_later() {
+    let answers = late_roster(|rig, it| super::unanswered::ask_once(rig, 1, it));
+    assert_eq!(answers.map(|it| (it.members.leavers, it.earlier_run)), [(1, None), (0, None)], "permit-751");
 }
 
 #[test]

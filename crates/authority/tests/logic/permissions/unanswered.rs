@@ -117,3 +117,58 @@ fn its_repeat_does_the_rest_unless_another_change_has_followed() {
         }
     }
 }
+
+#[test]
+fn the_next_leader_says_how_far_a_job_has_got_until_its_repeat_has_done_the_rest() {
+    for is_restored in [false, true] {
+        let (mut rig, leaving) = (huge_mission(), everyone(Some("huge"), None));
+        let interrupted =
+            |rig: &mut Rig| rig.status().notes.into_iter().find(|it| it.code == "job_interrupted");
+        cut_short(&mut rig, &leaving, "d0 leaves huge");
+        if is_restored {
+            rig.take_over(None);
+            rig.run(seconds(15));
+            rig.await_ready();
+        }
+        let percent = 100 * (MEMBERS - members(&mut rig, "huge")) / MEMBERS;
+        let message = interrupted(&mut rig).unwrap().message;
+        assert!(
+            message.contains(&format!(" {percent}%")) && message.contains("mission leave huge"),
+            "{message}"
+        );
+        ask_once(&mut rig, 1, &leaving).unwrap();
+        assert_eq!(interrupted(&mut rig), None);
+    }
+}
+
+/// Release 0.6.0 wrote both. `ana` and `ben` joined `dam` under the ids 1 and 2, of which only the second was answered,
+/// and left again. The id 3 was refused, and 4 found `dee` revoked, who then got a new phone. `hq`'s leaving is pending.
+#[test]
+fn a_version_6_log_replays_and_its_requests_are_known_again() {
+    let mut rig = Rig::without_relays(4);
+    rig.add_relays(1);
+    rig.await_ready();
+    let (log, snapshot) =
+        (include_str!("../../samples/log-v6-repeats"), include_bytes!("../../samples/snapshot-v6-repeats"));
+    let replayed = crate::samples::replay_on_genesis(&mut rig, log, snapshot);
+    rig.now = rig.now + seconds(20);
+    rig.take_over(Some(&replayed));
+    rig.await_ready();
+    for (id, name, fate) in
+        [(1, "ana", "a later change may have undone"), (2, "ben", "all that there was to do")]
+    {
+        let joining =
+            ChangeMembers { names: vec![name.into()], join: Some("dam".into()), ..Default::default() };
+        let refusal = ask_once(&mut rig, id, &Request::ChangeMembers(joining)).unwrap_err();
+        assert!(refusal.message.contains(fate), "{refusal}");
+    }
+    let [refused, done] = [3, 4].map(|id| {
+        let restrict = rig.restriction(Action::Revoke, vec![crate::requests::device("dee")]);
+        rig.ask(Request::Restrict(Restrict { request: RequestId([id; 16]), ..restrict }))
+    });
+    assert!(refused.unwrap_err().message.contains("it was revoked"));
+    assert!(Restricted::from_response(done.unwrap()).unwrap().is_outdated);
+    let mut leaving = regroup("hq", Some("ridge"), None);
+    leaving.ask_for_plan();
+    assert_eq!(ask!(rig, leaving => MembersChanged).edges.ended, 4);
+}

@@ -27,7 +27,6 @@ use super::roster::new_missions;
 use super::roster::newcomers::{NewMissions, Newcomers};
 use super::session::call::{BACKLOG_MAX, Call, Outcome, Step, done, repeat};
 use super::session::check::{self, Faults};
-use super::session::repeats::is_answered;
 use super::session::scope::Scope;
 use crate::state::{Change, Detail, Device, DeviceIndex, NewDevice, Part, State, Verb};
 pub(super) use zones::Zones;
@@ -196,7 +195,7 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
     let summary = people.summary();
     let unchanged = count - new.len() - corrected - summary.people.said_to_have_left;
     let mut added =
-        DevicesAdded { added: new.len(), corrected, unchanged, is_repeat: is_answered(call), ..summary };
+        DevicesAdded { added: new.len(), corrected, unchanged, is_repeat: call.is_answered(), ..summary };
     new.iter().for_each(|device| check::push_listed(&mut added.names, || device.name.to_string()));
     let audit = match &[&new[..], &repairs].concat()[..] {
         [] => Vec::new(),

@@ -14,7 +14,6 @@ use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check::{self, Faults};
-use crate::leader::admin::session::repeats::check_unfinished;
 use crate::leader::signatures::REOPENING_GAP;
 use crate::state::{Change, DeviceIndex, Issue, Verb, measure};
 
@@ -198,7 +197,6 @@ pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
     let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
         return hand_out_invites(call, names, added);
     };
-    check_unfinished(call, request)?;
     let audit = call.line(Verb::DeviceReplace, check::count(left.len(), "device")).because(reason).into();
     Batch { request, issue: call.issue(), left, last_revocation, names, added }.go_on(call, vec![audit])
 }

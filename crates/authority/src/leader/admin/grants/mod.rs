@@ -24,7 +24,6 @@ use super::session::call::{Call, Outcome, Step, done, in_steps, repeat, when};
 use super::session::check::{self, Faults};
 use super::session::custodians::{Mail, ask_custodians, waiting_on};
 use super::session::import::{BATCH_ROWS, import};
-use super::session::repeats::is_answered;
 use crate::leader::lanes::Lane;
 use crate::state::{Change, Cut, DeviceIndex, Edge, GrantIndex, Loss, NewGrant, Rows, State, Verb};
 use overtaken::Planned;
@@ -178,7 +177,7 @@ fn plan(call: &mut Call, mut rows: GrantRows, add: AddGrants, ahead: Option<Gran
         shown,
         sync,
         dry_run,
-        is_answered: is_answered(call),
+        is_answered: call.is_answered(),
         added,
         again,
         ahead,

@@ -10,7 +10,6 @@ use crate::leader::admin::quarantine::needs_renewals;
 use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
-use crate::leader::admin::session::repeats::is_answered;
 use crate::leader::admin::session::room::check_room;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::Lane;
@@ -27,7 +26,7 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
     let (now, expires_at) = (call.time().late, expiry(validity, call.validity_start())?);
     let horizon = now + Duration::from_millis(expiring_within_ms);
     // The first try has counted the length, so a term that still runs stays as it is.
-    let is_counted = is_answered(call) && matches!(validity, Validity::ForMs(_));
+    let is_counted = call.is_answered() && matches!(validity, Validity::ForMs(_));
     let (mut next, mut chosen, mut answer) =
         (0, Vec::new(), GrantsRenewed { expires_at, ..Default::default() });
     repeat(move |call| {

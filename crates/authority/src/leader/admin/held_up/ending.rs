@@ -3,7 +3,7 @@
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Error, ErrorKind, HeldUp, Response, Role, SignedRequest};
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant};
-use postern_wire::{RequestId, Time, pb};
+use postern_wire::{RequestId, pb};
 
 use super::weighing::describe;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
@@ -11,7 +11,7 @@ use crate::leader::admin::session::check;
 use crate::leader::turn::audit;
 use crate::state::{
     self, Change, Detail, GIVEN_UP, Hold, Issue, Operation, OperatorIndex, Order, Progress, State,
-    UNKNOWN_OPERATOR, Verb, What, measure,
+    UNKNOWN_OPERATOR, Verb, measure,
 };
 
 /// Stands for the wait after a restore, among the operations that are held up.
@@ -86,26 +86,12 @@ fn log_in_turn(
 /// The card keeps a copy that comes late from holding what has been resumed since.
 pub(crate) fn note_served(nonce: RequestId) -> Outcome {
     let plan = move |call: &mut Call| {
-        let (state, asker) = (call.state(), call.state().operators.all[call.operator].key);
+        let (state, asker) = (call.state(), call.key());
         let (id, outcome) = (SignedRequest::id(asker, nonce), state::Outcome::Done);
         Ok(match state.operations.get(id) {
             Some(operation) => end(call, operation, outcome, Some(call.operator)),
             None if state.end_of(id).is_some() => Vec::new(),
-            None => {
-                let what = What {
-                    words: String::new(),
-                    first_targets: Default::default(),
-                    role: Role::Revoker,
-                    request: None,
-                };
-                vec![Change::SetOperation(Operation {
-                    id,
-                    asker,
-                    asked_at: Time(0),
-                    what,
-                    progress: Progress::Ended(outcome),
-                })]
-            }
+            None => vec![Change::SetOperation(Operation::ended(id, asker, call.issue().at, outcome))],
         })
     };
     log_in_turn(plan, |_| Response::Done)
@@ -128,7 +114,7 @@ fn give_up(call: &mut Call, agreed: &[RequestId]) -> Result<Vec<Change>, Error> 
         changes
             .extend([Change::ResumeDeliveries, call.audit(Verb::ResumeDeliveries, "after a restore".into())]);
     }
-    let operations = Vec::from_iter(state.operations.under_way().filter(|it| agreed.contains(&it.id)));
+    let operations = Vec::from_iter(state.operations.held_up().filter(|it| agreed.contains(&it.id)));
     for operation in operations.iter().filter(|it| is_full_admin || it.asker == caller.key) {
         let holds_mail = state.holds_mail(operation);
         if operation.closes_everything() || !holds_mail {
@@ -158,7 +144,7 @@ fn list(state: &State) -> Response {
         what: RESTORE_WORDS.into(),
         closes_everything: true,
     };
-    let operations = state.operations.under_way().map(|it| HeldUp {
+    let operations = state.operations.held_up().map(|it| HeldUp {
         id: it.id,
         operator: state.operators.name_of(it.asker).to_owned(),
         what: it.what.words.clone(),

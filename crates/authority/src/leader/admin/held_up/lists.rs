@@ -16,7 +16,7 @@ pub(crate) fn check_list_undoes_nothing(
     mut opened: impl Iterator<Item = GrantIndex>,
 ) -> Result<(), Error> {
     let (state, directory) = (call.state(), &call.state().directory);
-    let key = state.operators.all[call.operator].key;
+    let key = call.key();
     let Some((list, asked_at)) =
         call.so_far.list.take().and_then(|it| Some((it, state.list_held_up_at(key, it)?)))
     else {

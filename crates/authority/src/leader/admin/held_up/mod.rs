@@ -23,7 +23,7 @@ const KEEPERS_MAX: usize = 60;
 pub(super) fn check_not_accused(call: &Call, request: &Request) -> Result<(), Error> {
     let (state, only_looks) =
         (call.state(), request.role() == Role::Viewer || call.operator == ROOT_OPERATOR);
-    if only_looks || !state.operations.accuse(state.operators.all[call.operator].key) {
+    if only_looks || !state.operations.accuse(call.key()) {
         return Ok(());
     }
     let message = "another admin has asked to revoke this key, and that is held up; if it is not meant, another admin \

@@ -10,9 +10,9 @@ use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, pb};
 
 use super::ending;
 use super::preview::preview;
+use crate::leader::admin::session::attempt::Attempt;
 use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
 use crate::leader::admin::session::losses::Losses;
-use crate::leader::admin::session::repeats::{Attempt, is_answered};
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
@@ -60,10 +60,10 @@ impl Preview {
         // A mark may be nobody's.
         let operator = state.operators.by_key(operation.asker).unwrap_or(ROOT_OPERATOR);
         let (mut request, is_first) = (operation.request(), operation.progress == Progress::Kept);
-        let once = request.as_ref().and_then(|it| it.1);
-        let deed = request.as_ref().and_then(|it| it.0.deed());
-        let attempt = once.zip(deed).map(|(id, deed)| Attempt::of(state, operation.asker, id, &deed));
-        let so_far = SoFar { once, attempt, ..SoFar::nothing(operation.what.role) };
+        let attempt = request
+            .as_mut()
+            .map(|(it, once)| Attempt::of(state, operation.asker, it, *once, Hash::default()));
+        let so_far = SoFar { attempt: attempt.unwrap_or_default(), ..SoFar::nothing(operation.what.role) };
         let task = Box::new(move |call: &mut Call| match request.take() {
             Some((request, _)) if is_late_repeat(call, &request, is_first) => done(Response::Done),
             Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
@@ -136,7 +136,7 @@ impl Weighing {
     fn next_to_look_at<'a>(&mut self, turn: &mut Turn<'a>) -> Option<&'a Operation> {
         let (state, now) = (turn.state, turn.now);
         self.looked_at.retain(|id, _| state.operations.get(*id).is_some());
-        let due = state.operations.under_way().filter_map(|it| match self.looked_at.get(&it.id) {
+        let due = state.operations.held_up().filter_map(|it| match self.looked_at.get(&it.id) {
             Some((seen, _)) if *seen == Seen::of(state) => None,
             last => Some((last.map_or(now, |(_, at)| *at + LOOK_INTERVAL), it)),
         });
@@ -195,13 +195,13 @@ fn had_right(turn: &Turn, reign: &Reign, Shelved { operation, is_upheld, .. }: &
 /// Its first try has had an answer, so it would change nothing, whatever its names mean by now. Once a request holds
 /// something, only its own revocation says that.
 fn is_late_repeat(call: &Call, request: &Request, is_first: bool) -> bool {
-    let (state, key) = (call.state(), call.state().operators.all[call.operator].key);
+    let (state, key) = (call.state(), call.key());
     let is_logged = |id| {
         state.number_answered(key, id).is_some()
-            || state.noted_answer(key, id).is_some_and(|it| is_first && it.done_by.is_empty())
+            || state.outcome(key, id).is_some_and(|it| is_first && !matches!(it, state::Outcome::DoneBy(_)))
     };
     request.id().is_some_and(|id| id != RequestId::default() && is_logged(id))
-        || (is_first && is_answered(call))
+        || (is_first && call.is_answered())
 }
 
 fn is_done(state: &State, operation: &Operation, losses: &Losses) -> bool {
@@ -229,7 +229,7 @@ fn hold(
     if let Some(refusal) = refusal.as_ref().filter(|it| is_sync || it.kind == ErrorKind::Forbidden) {
         let subject = format!("{}: {}", describe(state, &operation), refusal.message);
         changes.push(audit(call.turn, "authority", "hold nothing", subject, None));
-        changes.extend(end_at_once(call, operation, state::Outcome::Refused));
+        changes.extend(end_at_once(call, operation, state::Outcome::Refused(String::new())));
         return changes;
     }
     if let Some(list) = request

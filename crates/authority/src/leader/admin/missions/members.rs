@@ -16,7 +16,6 @@ use super::rules;
 use crate::leader::admin::roster::newcomers::NewMissions;
 use crate::leader::admin::session::call::{Call, Outcome, done, in_steps};
 use crate::leader::admin::session::check::{self, Faults};
-use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::state::{
     DeviceIndex, Filling, Footing, GrantIndex, Grounds, Issue, MissionIndex, Move, Origin, Part,
@@ -347,7 +346,7 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
             let shown = shown.filter(|_| !regroupings.is_empty() && !ahead.has_begun());
-            check_preview(call, action, shown, summary.fingerprint)?;
+            call.check_preview(shown, summary.fingerprint)?;
             call.tell_plan(|| Response::MembersChanged(ahead.complete(summary.clone())));
             if let Some(change) = again {
                 return ahead.take_away(call, (change, action), regroupings, (summary, forecast));

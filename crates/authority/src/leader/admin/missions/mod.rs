@@ -24,7 +24,6 @@ use super::roster::newcomers::{NewMissions, claim_missions};
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use super::session::job::Job;
-use super::session::repeats::is_answered;
 use crate::leader::lanes::Lane;
 use crate::state::{Footing, MissionIndex, Rearrangement, Rule, State};
 use rearrange::{Counting, Forecast};
@@ -127,7 +126,7 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
                 change.fill.is_some() || change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
             let devices =
                 if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
-            if is_answered(call) && are_in_force(call.state(), &change) {
+            if call.is_answered() && are_in_force(call.state(), &change) {
                 let revocation = call.state().revocations.pending_rearrangement();
                 let answer = MissionsSet { missions, edges: Default::default(), revocation };
                 return rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)));

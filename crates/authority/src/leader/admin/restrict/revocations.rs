@@ -218,7 +218,7 @@ pub(crate) fn await_commit(call: &mut Call, number: u64, wait_ms: u64) -> Outcom
         move |call| {
             if commit_to_tell(call, number).is_some() {
                 call.reign.unreported_replacements.remove(&number);
-                call.reign.plans.note_commit_heard((call.turn, &mut call.reign.log), call.operator, number);
+                call.note_commit_heard(number);
             }
             done(Response::Revocation(describe(call, number)?))
         },

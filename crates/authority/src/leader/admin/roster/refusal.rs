@@ -14,7 +14,6 @@ use super::unusual::usual_leavers;
 use crate::leader::admin::restrict::{self, revocations};
 use crate::leader::admin::session::call::{Call, Outcome, done};
 use crate::leader::admin::session::check;
-use crate::leader::admin::session::repeats::is_answered;
 use crate::leader::admin::session::scope::Scope;
 use crate::proto::Proto;
 use crate::state::{Change, DeviceIndex, Doubt, State, Verb};
@@ -94,7 +93,7 @@ impl Settlement {
         let first = self.kept_out.first().map(|it| format!("line {}: {}", it.line, it.message));
         let mut changes = replace_faults(call, &first.unwrap_or_default());
         // A late repeat under its key is no new roster, and says nothing about one that was refused since.
-        changes.retain(|_| !is_answered(call));
+        changes.retain(|_| !call.is_answered());
         changes.extend(order(
             call,
             &settled,

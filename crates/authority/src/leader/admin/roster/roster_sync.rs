@@ -22,7 +22,6 @@ use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::names;
 use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::check::{self, Faults};
-use crate::leader::admin::session::repeats::check_preview;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::lanes::{Lane, Place};
 use crate::state::{
@@ -380,12 +379,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             let has_work = !regroupings.is_empty() || added.added > 0;
             let lines = BTreeSet::from_iter(regroupings.iter().map(|it| devices[it.device].line));
             match &comparison.ahead {
-                None => check_preview(
-                    call,
-                    Verb::DeviceSync,
-                    sync.shown.filter(|_| has_work),
-                    added.members.fingerprint,
-                )?,
+                None => call.check_preview(sync.shown.filter(|_| has_work), added.members.fingerprint)?,
                 Some(ahead) if sync.shown.is_some() && !lines.is_subset(&ahead.lines) => {
                     return Err(check::refused(
                         "the leavings are done, but another change has since moved devices that the preview did not show; preview it again",

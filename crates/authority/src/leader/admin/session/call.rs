@@ -5,15 +5,16 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Response, Role};
-use postern_wire::{BootTime, COMMON, Hash, LinkId, MissionTag, Partition, RequestId, Time, TimeBounds, pb};
+use postern_wire::{
+    BootTime, COMMON, Hash, LinkId, MissionTag, Partition, PublicKey, RequestId, Time, TimeBounds, pb,
+};
 
+use super::attempt::Attempt;
 use super::losses::Losses;
-use super::repeats::Attempt;
 use crate::leader::admin::restrict::names::note_missions;
 use crate::leader::diagnosis::View;
 use crate::leader::feeds::FOLLOW_WAIT;
 use crate::leader::lanes::{Lane, Place};
-use crate::leader::plans::Gist;
 use crate::leader::reign::Reign;
 use crate::leader::signatures::REOPENING_GAP;
 use crate::leader::turn::Turn;
@@ -131,20 +132,12 @@ pub(crate) struct SoFar {
     pub is_unconfirmed: bool,
     /// What it has logged while a node's disk was full.
     pub scarce_bytes: u64,
-    /// See [`postern_admin::Request::into_frames_once`]. It is gone once the request has begun to change something.
-    pub once: Option<RequestId>,
-    /// What its progress is noted under, if it has come with such an id.
-    pub attempt: Option<Attempt>,
+    pub attempt: Attempt,
     /// The digest of a sync's file, until it is known whether that was held up.
     pub list: Option<Hash>,
     /// Present in the preview of a kept request, whose handler adds what it would take away.
     pub losses: Option<Losses>,
     pub is_resumption: bool,
-    pub owes_plan: bool,
-    /// The preview that it has been checked against.
-    pub shown: Option<Hash>,
-    /// Only if it has asked for a plan, or has had a preview.
-    pub gist: Option<Gist>,
     pub lane: Option<Place>,
     pub reassurance: Reassurance,
 }
@@ -157,14 +150,10 @@ impl SoFar {
             is_proven: false,
             is_unconfirmed: false,
             scarce_bytes: 0,
-            once: None,
-            attempt: None,
+            attempt: Attempt::default(),
             list: None,
             losses: None,
             is_resumption: false,
-            owes_plan: false,
-            shown: None,
-            gist: None,
             lane: None,
             reassurance: Reassurance::default(),
         }
@@ -182,6 +171,10 @@ pub(crate) struct Call<'a, 't> {
 impl<'t> Call<'_, 't> {
     pub(crate) fn state(&self) -> &'t State {
         self.turn.state
+    }
+
+    pub(crate) fn key(&self) -> PublicKey {
+        self.state().operators.all[self.operator].key
     }
 
     pub(crate) fn view(&self) -> View<'_> {
@@ -211,20 +204,6 @@ impl<'t> Call<'_, 't> {
 
     pub(crate) fn send(&mut self, reply: &Reply) {
         self.turn.net.send(self.link, &self.state().steps.encode(reply));
-    }
-
-    /// Call it before anything is logged: a repeat could not count what this attempt does.
-    pub(crate) fn tell_plan(&mut self, plan: impl FnOnce() -> Response) {
-        self.reign.plans.overtake((self.turn, &mut self.reign.log), self.operator, self.so_far.gist);
-        let Some(gist) = self.so_far.gist else { return };
-        let (plan, now) = (plan(), self.issue().at);
-        // The reserve of a full disk is for the change itself.
-        let has_room = self.view().full_nodes().next().is_none();
-        let log = has_room.then_some(&mut self.reign.log);
-        self.reign.plans.note((self.turn, log), gist, plan.clone(), self.so_far.shown, now);
-        if self.so_far.owes_plan {
-            self.send(&Reply::Part(plan));
-        }
     }
 
     /// Has the task called again at once.
@@ -302,12 +281,12 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         authorize(self.turn, self.reign, self.operator, self.so_far.role)?;
-        super::repeats::check_unspent(self, &mut changes)?;
+        self.check_unspent(&mut changes)?;
         super::room::take_room(self, &changes)?;
         self.so_far.is_proven = true;
         self.so_far.is_unconfirmed = self.so_far.role != Role::Viewer;
         note_missions(self.state(), &mut changes);
-        super::repeats::note_progress(self, &mut changes);
+        self.note_progress(&mut changes);
         let ticket = self.reign.log.propose(self.turn.now, changes);
         self.so_far.lane.iter().for_each(|place| self.reign.lanes.note_proposal(place, ticket));
         when(move |call| call.reign.log.is_applied(ticket), then)

@@ -159,7 +159,7 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         return Ok(());
     }
     let mut message = format!("{}; until then it only revokes and suspends by name", explain(call.view()).0);
-    let (state, key) = (call.state(), call.state().operators.all[call.operator].key);
+    let (state, key) = (call.state(), call.key());
     if request.cuts_off() && request.id().is_some_and(|id| state.number_answered(key, id).is_some()) {
         message += &format!("; {REPEAT_IN_DOUBT}");
     }

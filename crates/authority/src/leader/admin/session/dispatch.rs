@@ -33,8 +33,7 @@ pub(crate) struct RowsAhead {
 }
 
 pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhead) -> Outcome {
-    super::repeats::recall(call, &mut request)?;
-    call.so_far.owes_plan = request.wants_plan().is_some_and(|wanted| *wanted);
+    call.recall(&mut request)?;
     call.so_far.is_resumption = matches!(&request, Request::Restrict(it) if it.action == Action::Resume);
 
     let (state, operator) = (call.state(), call.operator);
@@ -89,7 +88,7 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::ListGrants(query) => listing::grants(call, &query),
         Request::Why { from, to } => inspect::why(call, &from, &to),
         Request::Restrict(restrict) => restrict::restrict(call, restrict),
-        Request::NoteAnswer { request, answer } => super::repeats::note(call, request, answer),
+        Request::NoteAnswer { request, answer } => super::attempt::note_answer(call, request, answer),
         Request::RevocationStatus { number, wait_ms } => revocations::await_commit(call, number, wait_ms),
         Request::ListRevocations(query) => revocations::list(call, &query),
         Request::RevocationReport { number } => report::report(call, number),

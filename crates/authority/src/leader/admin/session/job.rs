@@ -1,7 +1,7 @@
 //! Logs a request that is too large for one entry in parts, between which checkpoints and restrictions pass.
 //!
-//! A job keeps nothing in the log but its parts, each of which leaves a sound state. So it is resumed by repeating the
-//! request, which finds what is left to do, and the operator's client does that by itself when a leader is lost.
+//! Each part leaves a sound state, and has the request's operation say how far it has got. A job is resumed by repeating
+//! the request, which finds what is left to do, and the operator's client does that by itself when a leader is lost.
 
 use std::sync::Arc;
 
@@ -63,12 +63,18 @@ impl Progress {
         Self { action, total: total as u64, token: Arc::default() }
     }
 
+    /// How much is done, and of how much.
+    fn at(&self, left: usize) -> (u64, u64) {
+        (self.total.saturating_sub(left as u64), self.total)
+    }
+
     pub(crate) fn report(&self, call: &mut Call, left: usize) {
-        let (done, total) = (self.total.saturating_sub(left as u64), self.total);
+        let ((done, total), operation) = (self.at(left), call.so_far.attempt.id);
         call.send(&Reply::Progress { done, total });
-        call.reign
-            .lanes
-            .note_job(&self.token, Standing { action: self.action, operator: call.operator, done, total });
+        call.reign.lanes.note_job(
+            &self.token,
+            Standing { operation, action: self.action, operator: call.operator, done, total },
+        );
     }
 }
 
@@ -101,6 +107,7 @@ impl<J: Job, F: FnOnce(&mut Call, J, Logged) -> Outcome + Send + 'static> Runnin
         if self.job.left() > 0 {
             self.progress.report(call, left);
         }
+        call.so_far.attempt.parts = self.progress.at(self.job.left());
         let request = changes.iter().rev().find_map(|change| match change {
             Change::Record(line) => line.request,
             _ => None,
