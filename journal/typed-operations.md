@@ -17,7 +17,7 @@ Each entry of the trail is now a `Record`: a key, a time, a `Verb` and a `Detail
 | Have a leader convert old entries, and log the result | No. A restore brings old cards back at any later time, and the replay of a 0.6.0 log itself needs one of the conversions |
 | **Convert each old entry as it enters the state, by a function of that entry alone** | Chosen. A snapshot, a replay and a restore then agree, and the samples show it byte for byte |
 
-One kind of sentence cannot be read alone. In `Nowak, Quentin leaves dam, Abara, Ola joins ridge`, only the known names say where a mission ends. We first meant to store every possible reading, which is the sentence again in another form. Those sentences matter only for the places that 0.5.0 reserved, so `released/places.rs` converts them together when the first is needed, and again only after a restore has brought more.
+One kind of sentence cannot be read alone. In `Nowak, Quentin leaves dam, Abara, Ola joins ridge`, only the known names say where a mission ends. We first meant to store every possible reading, which is the sentence again in another form. Those sentences matter only for the places that 0.5.0 reserved, so `released/places.rs` converts each place's when it is first needed, and again only after a restore has brought more. To convert all leavers' at once would have stalled a large leader.
 
 A request that is too long to keep had only its words, and `--issued-by` parsed those if a stolen key gave it up. Its first targets now travel beside the words.
 
@@ -42,6 +42,21 @@ A request that has made a revocation under its caller's id still has that revoca
 **Cost.** The leader no longer keeps plans in memory, so a retyped command's lists have their first 32 lines under any leader, where that was so only under a new one. The counts are whole, and so are the lists of a command that retries by itself. Each record's card is about 45 bytes longer, by its layout.
 
 0.6.0's three kinds of card are read as operations. A sample that 0.6.0 wrote, with each kind, replays to the bytes of its snapshot.
+
+## Supports
+
+`Suspects` are the operations that `--issued-by` and `--since` mean. Four functions had each worked them out anew from the request. What rests on them follows from the state alone, so it moved to `state/supports/`, and the leader only selects, previews and logs.
+
+A hold's suspension, its extension and its lifting were built in three places, and an operation could end in two ways. Each is now one function.
+
+## Lines
+
+| | 0.6.0 | before | now |
+| --- | --- | --- | --- |
+| `leader/` | 22,828 | 23,797 | 22,618 |
+| All of the crate's sources | 35,325 | 36,715 | 37,212 |
+
+The review had judged that 2,000 lines would go, and they did not. The leader is smaller because about 1,000 lines that need only the state have moved there. The parsers and 0.6.0's three kinds of card must stay for as long as old logs replay, beside the types that replace them. And most of `--issued-by` is rules about what to withdraw, which no other record of authorship would shorten.
 
 ## The circle
 

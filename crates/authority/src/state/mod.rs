@@ -26,6 +26,7 @@ mod restrict;
 mod revocations;
 mod roster;
 mod steps;
+mod supports;
 mod table;
 mod touched;
 
@@ -59,6 +60,7 @@ pub(crate) use revocations::{Order, Revocation};
 use revocations::{RevocationRecords, Revocations};
 pub(crate) use roster::{Duty, Relay, Roster, relay_id};
 pub(crate) use steps::{GivenTime, Lag, Steps};
+pub(crate) use supports::{Releases, Resumptions, Suspects, Undoing};
 use table::Table;
 pub(crate) use touched::Issued;
 use touched::Touched;

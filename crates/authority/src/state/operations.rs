@@ -160,6 +160,10 @@ impl Operation {
         Request::decode_once(self.what.request.as_ref()?).ok()
     }
 
+    pub(crate) fn describe(&self, state: &State) -> String {
+        format!("{:?} by {}", self.what.words, state.operators.name_of(self.asker))
+    }
+
     pub(crate) fn hold(&self) -> Option<&Hold> {
         if let Progress::HeldUp(hold) = &self.progress { Some(hold) } else { None }
     }
@@ -169,7 +173,8 @@ impl Operation {
     }
 
     /// Of the suspensions by which it holds mail.
-    pub(crate) fn cause(&self, suspects_theft: bool) -> Bytes {
+    pub(crate) fn cause(&self) -> Bytes {
+        let suspects_theft = self.hold().is_some_and(|it| it.suspects_theft);
         [&[if suspects_theft { MAY_BE_STOLEN } else { NOT_STOLEN }][..], &self.id.0].concat().into()
     }
 }
@@ -284,7 +289,7 @@ impl State {
             Progress::Begun(run) => {
                 _ = run.since.get_or_insert(self.audit.ranked().next().map_or(0, |it| it.0))
             }
-            Progress::Ended(_) => operation.what = What::in_words(operation.what.words),
+            Progress::Ended(_) => {}
         }
         let card = if operation.is_retyped {
             self.operations.shared_card_for(&operation)
@@ -309,7 +314,7 @@ impl State {
     /// The ids of the devices and of the grants whose mail it holds, but for those that are revoked.
     pub(crate) fn held_by(&self, operation: &Operation) -> [Vec<[u8; 16]>; 2] {
         let (directory, mut held) = (&self.directory, [Vec::new(), Vec::new()]);
-        let cause = operation.cause(operation.hold().is_some_and(|it| it.suspects_theft));
+        let cause = operation.cause();
         for id in directory.holds().causes.with_cause(&cause) {
             let device = directory
                 .devices()

@@ -1,11 +1,11 @@
 //! Who had given the places that release 0.5.0 reserved for its leavers. Only the words of its audit trail say so, as in
 //! `ana leaves dam and joins ridge, ben leads dam`.
 //!
-//! A name can hold a comma, so those words cannot be read without the names. They are converted together, once the state
-//! has those, and again only if a restore brings back more.
+//! A name can hold a comma, so those words cannot be read without the names. Each place's are converted when it is first
+//! needed, and again only if a restore brings back more.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::{Mutex, PoisonError};
 
 use postern_admin::limits::NAME_BYTES_MAX;
 
@@ -33,7 +33,7 @@ pub(in crate::state) struct Givers {
 
 /// By the name's line.
 #[derive(Default)]
-pub(in crate::state) struct ReservedPlaces(OnceLock<BTreeMap<(DeviceIndex, MissionIndex), Givers>>);
+pub(in crate::state) struct ReservedPlaces(Mutex<BTreeMap<(DeviceIndex, MissionIndex), Givers>>);
 
 impl ReservedPlaces {
     /// By the entries of earlier releases alone.
@@ -43,14 +43,11 @@ impl ReservedPlaces {
         device: DeviceIndex,
         mission: MissionIndex,
     ) -> Givers {
-        let key = |device, mission| (state.directory.devices()[device].line, mission);
-        let convert = |(device, mission)| {
-            let (joining, giving) =
-                (last_joining(state, device, mission), last_giving(state, device, mission));
-            (key(device, mission), Givers { joining, giving })
-        };
-        let all = self.0.get_or_init(|| state.directory.leavings().ever_reserved().map(convert).collect());
-        all.get(&key(device, mission)).copied().unwrap_or_default()
+        let place = (state.directory.devices()[device].line, mission);
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner).entry(place).or_insert_with(|| Givers {
+            joining: last_joining(state, device, mission),
+            giving: last_giving(state, device, mission),
+        })
     }
 }
 

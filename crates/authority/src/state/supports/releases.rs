@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{Action, Selection};
+use postern_admin::Action;
 use postern_wire::pb::MeasureKind::{
     self, HoldGrant, ReleaseHeld, ReleaseQuarantine, ReleaseUntagged, WithdrawHeldRelease,
     WithdrawQuarantineRelease,
 };
 use postern_wire::{GrantId, Time, pb};
 
-use crate::leader::admin::restrict::selection::{was_issued, was_issued_in_doubt};
+use super::Suspects;
 use crate::state::{State, measure, subjects};
 
 /// For each of the key's releases, how far others have released the same grant.
@@ -20,13 +20,11 @@ use crate::state::{State, measure, subjects};
 pub(crate) struct Releases(BTreeMap<(MeasureKind, GrantId), Time>);
 
 impl Releases {
-    pub(crate) fn of(state: &State, selection: &Selection, action: Action) -> Self {
-        if selection.issued_by.is_none() || action == Action::Resume {
+    pub(crate) fn of(state: &State, suspects: &Suspects, action: Action) -> Self {
+        if suspects.keys.is_empty() || action == Action::Resume {
             return Self::default();
         }
-        let (is_hit, mut trusted) = (was_issued(state, selection), BTreeMap::<_, Time>::new());
-        let is_doubted = was_issued_in_doubt(state, selection);
-        let mut hit = BTreeSet::new();
+        let (mut hit, mut trusted) = (BTreeSet::new(), BTreeMap::<_, Time>::new());
         for revocation in (1..).map_while(|number| state.revocations.get(number)) {
             for measure in revocation.measures().iter() {
                 let ((kind, is_withdrawal), before) = (release_in(measure), Time(measure.before));
@@ -35,7 +33,7 @@ impl Releases {
                     grants.for_each(|grant| _ = trusted.remove(&(ReleaseHeld, grant)));
                 } else if kind == ReleaseUntagged && is_withdrawal {
                     grants.for_each(|grant| _ = trusted.remove(&(kind, grant)));
-                } else if kind == ReleaseUntagged && is_hit(&revocation.issue) {
+                } else if kind == ReleaseUntagged && suspects.include(&revocation.issue) {
                     for grant in grants {
                         hit.insert((kind, grant));
                         trusted.insert((kind, grant), Time(0));
@@ -45,9 +43,9 @@ impl Releases {
                         let until = trusted.entry((kind, grant)).or_default();
                         if is_withdrawal {
                             *until = before.min(*until);
-                        } else if is_hit(&revocation.issue) {
+                        } else if suspects.include(&revocation.issue) {
                             hit.insert((kind, grant));
-                        } else if !is_doubted(&revocation.issue) {
+                        } else if !suspects.doubt(&revocation.issue) {
                             *until = before.max(*until);
                         }
                     }

@@ -8,12 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use postern_admin::{Action, FirstTargets, Selection};
+use postern_admin::Action;
 use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, RevokeGrant, SuspendDevice, SuspendGrant};
 use postern_wire::{DeviceId, GrantId, Time, pb};
 
-use super::given_up;
-use crate::leader::admin::restrict::selection::{Subject, earliest_date, was_issued, was_issued_in_doubt};
+use super::Suspects;
 use crate::state::{DeviceIndex, Issue, State, Suspensions, measure, subjects};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,35 +65,35 @@ impl Resumed {
 pub(crate) struct Resumptions(BTreeMap<Resumed, BTreeSet<Bytes>>);
 
 impl Resumptions {
-    /// It leaves out those of the `selected` that the action revokes.
+    /// A revocation leaves out the `selected` ids. `given_up` has those that held-up requests had named, each list with
+    /// when the key gave its request up.
     pub(crate) fn of(
         state: &State,
-        selection: &Selection,
+        suspects: &Suspects,
         action: Action,
-        selected: [&[Subject]; 2],
+        selected: impl Iterator<Item = [u8; 16]>,
+        mut given_up: Vec<(Time, Vec<[u8; 16]>)>,
     ) -> Self {
         let mut this = Self::default();
-        if selection.issued_by.is_none() || action == Action::Resume {
+        if suspects.keys.is_empty() || action == Action::Resume {
             return this;
         }
-        let (is_hit, is_doubted) = (was_issued(state, selection), was_issued_in_doubt(state, selection));
-        let (since, mut suspensions) = (earliest_date(state, selection), Suspensions::default());
-        let mut given_up = given_up::requests(state, selection);
+        let mut suspensions = Suspensions::default();
         for (number, revocation) in (1..).map_while(|it| Some((it, state.revocations.get(it)?))) {
             given_up
-                .extract_if(.., |it| it.1 < revocation.issue.at)
-                .for_each(|it| this.note_given_up(state, it));
+                .extract_if(.., |it| it.0 < revocation.issue.at)
+                .for_each(|it| this.note_given_up(state, it.1));
             for measure in revocation.measures() {
                 match measure.kind() {
                     SuspendDevice | SuspendGrant if !measure.lifts_cause => {
                         this.forget(state, &measure, Some(&measure.cause))
                     }
                     SuspendDevice | SuspendGrant | ResumeDevice | ResumeGrant => {
-                        if is_hit(&revocation.issue) {
+                        if suspects.include(&revocation.issue) {
                             this.note(state, &measure, &suspensions);
-                        } else if !is_doubted(&revocation.issue) {
+                        } else if !suspects.doubt(&revocation.issue) {
                             this.forget(state, &measure, Some(&measure.cause).filter(|it| !it.is_empty()));
-                        } else if since.is_none_or(|since| revocation.issue.at >= since) {
+                        } else if suspects.reach_back_to(&revocation.issue) {
                             // That key may have been undone while this one still passed for good. So a later
                             // resumption by this one counts as if it had lifted the suspension.
                             continue;
@@ -104,7 +103,8 @@ impl Resumptions {
                     RevokeGrant if !measure.is_without_cause => {
                         this.forget(state, &measure, None);
                         let revoked = subjects(&measure).filter_map(|id| Resumed::by_id(state, id));
-                        let regranted = revoked.filter(|it| it.regrant(state).is_some_and(|it| is_hit(&it)));
+                        let regranted =
+                            revoked.filter(|it| it.regrant(state).is_some_and(|it| suspects.include(&it)));
                         this.0.extend(regranted.map(|it| (it, [Bytes::new()].into())));
                         continue;
                     }
@@ -113,9 +113,9 @@ impl Resumptions {
                 suspensions.take(&measure, number);
             }
         }
-        given_up.into_iter().for_each(|it| this.note_given_up(state, it));
+        given_up.into_iter().for_each(|it| this.note_given_up(state, it.1));
         if action == Action::Revoke && !this.is_empty() {
-            let revoked = selected.into_iter().flatten().filter_map(|(id, _)| Resumed::by_id(state, *id));
+            let revoked = selected.filter_map(|id| Resumed::by_id(state, id));
             revoked.for_each(|it| _ = this.0.remove(&it));
         }
         this.0.retain(|resumed, causes| !causes.is_empty() && !resumed.ids(state).is_empty());
@@ -123,8 +123,8 @@ impl Resumptions {
     }
 
     /// To give up a held-up request counts as resuming by name what it had named.
-    fn note_given_up(&mut self, state: &State, (_, at, named): (u32, Time, &FirstTargets)) {
-        for resumed in given_up::spared(state, at, named).filter_map(|id| Resumed::by_id(state, id)) {
+    fn note_given_up(&mut self, state: &State, named: Vec<[u8; 16]>) {
+        for resumed in named.into_iter().filter_map(|id| Resumed::by_id(state, id)) {
             self.0.entry(resumed).or_default().insert(Bytes::new());
         }
     }

@@ -4,15 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{Action, Selection, Talk};
+use postern_admin::{Action, Talk};
 use postern_wire::pb::LeavingKind;
 use postern_wire::pb::MeasureKind::{LeaveMission, ReturnToMission};
 use postern_wire::pb::author_dossier::Of;
-use postern_wire::{DeviceId, MissionTag};
+use postern_wire::{DeviceId, MissionTag, Time};
 
+use super::Suspects;
 use super::traces::{Trace, acts_resumed_by};
-use crate::leader::admin::restrict::selection::was_issued;
-use crate::leader::admin::session::call::Call;
 use crate::state::{
     Act, ActId, DeviceIndex, Footing, Issue, Membership, MissionIndex, Move, Part, RULE, Rearrangement, Rule,
     State, released, subjects,
@@ -37,7 +36,7 @@ pub(crate) struct Undoing {
     /// Only for a revocation, which leaves them in no zone. To move one back would give it that zone's orders.
     rezoned: BTreeSet<DeviceIndex>,
     /// The key may have given these their zones, and they have no card yet that says so.
-    pub(super) untraced: Vec<DeviceIndex>,
+    pub untraced: Vec<DeviceIndex>,
     /// A resumption ends this key's part in that doubt, but not another's.
     leaves_zones_held: bool,
     /// Those of a revocation's footings that need a leaving. The others have one, which becomes an exception.
@@ -47,12 +46,12 @@ pub(crate) struct Undoing {
 }
 
 impl Undoing {
-    pub(crate) fn of(state: &State, selection: &Selection, action: Action) -> Self {
+    pub(crate) fn of(state: &State, suspects: &Suspects, action: Action) -> Self {
         let (directory, missions) = (&state.directory, state.directory.missions());
-        if selection.issued_by.is_none() {
+        if suspects.keys.is_empty() {
             return Self { action, ..Self::default() };
         }
-        let is_hit = was_issued(state, selection);
+        let is_hit = |it: &Issue| suspects.include(it);
         let retimed = BTreeSet::from_iter(state.authors().filter_map(|(of, issue)| match of {
             Of::Mission(name) if is_hit(&issue) => missions.by_name(name),
             _ => None,
@@ -60,7 +59,7 @@ impl Undoing {
         let filled = BTreeSet::from_iter(
             missions.filled().filter(|it| state.author_of_fill(*it).is_some_and(|it| is_hit(&it))),
         );
-        let widened = state.untraced_talks().filter(|(_, it)| it.is_among(&state.operators, &is_hit));
+        let widened = state.untraced_talks().filter(|(_, it)| suspects.include_record(it));
         let widened = BTreeSet::from_iter(widened.map(|(mission, _)| mission));
         let is_rule_hit = |mission: &MissionIndex| {
             let Some(rule) = missions[*mission].rule else { return false };
@@ -98,12 +97,12 @@ impl Undoing {
                     this.footings.extend(record_on(state, trace));
                     this.turn(state, trace, issue, true);
                 }
-                Action::Resume => this.resume(state, trace, issue, &is_hit),
+                Action::Resume => this.resume(state, trace, issue, is_hit),
             }
         }
-        this.turn_untraced_zones(state, &is_hit);
+        this.turn_untraced_zones(state, suspects);
         if action != Action::Resume {
-            let resumed = acts_resumed_by(state, &is_hit);
+            let resumed = acts_resumed_by(state, is_hit);
             for (trace, issue) in others.into_iter().filter(|it| resumed.contains(&state.act(it.1).id())) {
                 this.resumed.extend(record_on(state, trace));
                 this.turn(state, trace, issue, true);
@@ -142,11 +141,10 @@ impl Undoing {
 
     /// Any zone without a known author may be the key's. Even a revocation only suspends those, since most are not.
     /// Several keys may be in doubt, so each entry's own stand-in says whether it still keeps the zones suspended.
-    fn turn_untraced_zones(&mut self, state: &State, is_hit: impl Fn(&Issue) -> bool) {
+    fn turn_untraced_zones(&mut self, state: &State, suspects: &Suspects) {
         let (acts, suspends) = (&state.directory.holds().acts, self.action != Action::Resume);
-        let (own, others): (Vec<_>, Vec<_>) = released::zones::untraced(state)
-            .map(|it| it.1)
-            .partition(|it| it.is_among(&state.operators, &is_hit));
+        let (own, others): (Vec<_>, Vec<_>) =
+            released::zones::untraced(state).map(|it| it.1).partition(|it| suspects.include_record(it));
         if own.is_empty() {
             return;
         }
@@ -245,9 +243,8 @@ impl Undoing {
             .collect()
     }
 
-    pub(crate) fn rearrangement(&self, call: &Call) -> Rearrangement {
-        let (missions, mut change) = (call.state().directory.missions(), Rearrangement::default());
-        let (issue, now) = (call.issue(), call.time().early);
+    pub(crate) fn rearrangement(&self, state: &State, issue: Issue, now: Time) -> Rearrangement {
+        let (missions, mut change) = (state.directory.missions(), Rearrangement::default());
         for &footing in &self.footings {
             match footing {
                 _ if self.action != Action::Revoke => {
@@ -280,9 +277,8 @@ impl Undoing {
         change.reviewed.extend(change.filling.by_name.iter().map(|it| it.0));
         // The first part resumes all whom fills take in, and later ones reopen their edges.
         let resumed = change.reviewed.iter().filter(|_| self.action == Action::Resume);
-        let tags = BTreeSet::from_iter(
-            resumed.flat_map(|it| call.state().directory.leavings().suspended_by_fill(*it)),
-        );
+        let tags =
+            BTreeSet::from_iter(resumed.flat_map(|it| state.directory.leavings().suspended_by_fill(*it)));
         change.anew =
             tags.into_iter().filter_map(|it| Some(missions[missions.by_tag(it)?].name.clone())).collect();
         change

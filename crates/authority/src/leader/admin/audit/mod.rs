@@ -10,7 +10,6 @@ use postern_names::is_same_name;
 use postern_wire::pb;
 
 use super::restrict::names::{self, BEFORE_MISSIONS, NAMES_IN_A_ROW};
-use super::restrict::selection::key_revoked_at;
 use super::session::call::{Call, Outcome, Step, done};
 use super::session::check;
 use crate::state::{DeviceIndex, GivenTime, Issued, State, Verb};
@@ -31,7 +30,7 @@ fn read(state: &State, index: u32) -> (AuditEntry, Option<&str>) {
 pub(super) fn list(call: &mut Call, query: AuditQuery) -> Outcome {
     let (state, search) = (call.state(), Search::new(query.search.as_deref())?);
     let AuditQuery { operator, since, after, paging, .. } = query;
-    let cut_off_at = operator.as_ref().and_then(|name| key_revoked_at(state, name));
+    let cut_off_at = operator.as_ref().and_then(|name| state.last_revoked_at(&state.operators.named(name)));
     let since =
         since.map(|at| state.steps.earliest_stamp(GivenTime { at, clocks_were_right: false, cut_off_at }));
     let is_own = |entry: &AuditEntry| operator.as_ref().is_none_or(|it| is_same_name(&entry.operator, it));

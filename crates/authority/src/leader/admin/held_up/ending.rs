@@ -2,10 +2,9 @@
 
 use postern_admin::limits::LISTED_MAX;
 use postern_admin::{Error, ErrorKind, HeldUp, Response, Role, SignedRequest};
-use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant};
+use postern_wire::pb::MeasureKind::{ResumeDevice, ResumeGrant, SuspendDevice, SuspendGrant};
 use postern_wire::{RequestId, pb};
 
-use super::weighing::describe;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check;
 use crate::leader::turn::audit;
@@ -18,44 +17,53 @@ use crate::state::{
 const RESTORE: RequestId = RequestId(*b"postern/restored");
 const RESTORE_WORDS: &str = "whatever was asked before the restore, and is lost with the nodes' data";
 
-/// `by` is the operator who has asked for it. `--issued-by` then takes it back like any of that key's resumptions.
-pub(super) fn order(
+/// A revocation that suspends or resumes these devices and grants for the operation's cause. `by` is the operator who has
+/// asked for it. `--issued-by` then takes it back like any of that key's resumptions.
+pub(super) fn turn_hold(
     call: &Call,
-    request: RequestId,
-    measures: Vec<pb::Measure>,
-    reason: &str,
-    by: Option<OperatorIndex>,
-) -> Order {
-    let issue = Issue { by: by.unwrap_or(UNKNOWN_OPERATOR), ..call.issue() };
-    Order { issue, ..call.bare_order(request, measures, reason) }
-}
-
-/// The changes that free the mail which it holds, unless something else holds that too.
-fn lifting(call: &mut Call, operation: &Operation, by: Option<OperatorIndex>) -> Vec<Change> {
-    let [devices, grants] = call.state().held_by(operation);
+    operation: &Operation,
+    (request, by): (RequestId, Option<OperatorIndex>),
+    (holds, [devices, grants]): (bool, [Vec<[u8; 16]>; 2]),
+) -> Vec<Change> {
     if devices.is_empty() && grants.is_empty() {
         return Vec::new();
     }
-    let cause = operation.cause(operation.hold().is_some_and(|it| it.suspects_theft));
-    let resumptions = [(ResumeDevice, devices), (ResumeGrant, grants)]
-        .map(|(kind, ids)| pb::Measure { cause: cause.clone(), ..measure(kind, ids.into_iter()) });
-    let (request, subject) = (RequestId(call.turn.entropy.bytes()), describe(call.state(), operation));
-    let order = order(call, request, resumptions.into(), &format!("no longer held for {subject}"), by);
+    let (kinds, why, action) = match holds {
+        true => ([SuspendDevice, SuspendGrant], "held for a request that is NOT carried out:", "hold"),
+        false => ([ResumeDevice, ResumeGrant], "no longer held for", Verb::EndHold.words()),
+    };
+    let measures = kinds.into_iter().zip([devices, grants]);
+    let measures = measures
+        .map(|(kind, ids)| pb::Measure { cause: operation.cause(), ..measure(kind, ids.into_iter()) });
+    let (subject, issue) =
+        (operation.describe(call.state()), Issue { by: by.unwrap_or(UNKNOWN_OPERATOR), ..call.issue() });
+    let order = Order { issue, ..call.bare_order(request, measures.collect(), &format!("{why} {subject}")) };
     let entry = match by {
         Some(_) => call.audit_of_revocation(request, Verb::EndHold, subject, ""),
-        None => audit(call.turn, "authority", "end hold", subject, Some(request)),
+        None => audit(call.turn, "authority", action, subject, Some(request)),
     };
     vec![Change::Restrict(order), entry]
 }
 
+/// Frees the mail that the operation holds, unless something else holds that too.
 pub(super) fn end(
     call: &mut Call,
     operation: &Operation,
     outcome: state::Outcome,
     by: Option<OperatorIndex>,
 ) -> Vec<Change> {
-    let mut changes = lifting(call, operation, by);
-    changes.push(Change::AdvanceOperation(operation.id, Progress::Ended(outcome)));
+    let (state, request) = (call.state(), RequestId(call.turn.entropy.bytes()));
+    let lifting = state
+        .operations
+        .get(operation.id)
+        .map(|it| turn_hold(call, it, (request, by), (false, state.held_by(it))));
+    let mut changes = lifting.unwrap_or_default();
+    changes.push(Change::SetOperation(Operation::ended(
+        operation.id,
+        operation.asker,
+        operation.asked_at,
+        outcome,
+    )));
     changes
 }
 
@@ -86,13 +94,14 @@ fn log_in_turn(
 /// The card keeps a copy that comes late from holding what has been resumed since.
 pub(crate) fn note_served(nonce: RequestId) -> Outcome {
     let plan = move |call: &mut Call| {
-        let (state, asker) = (call.state(), call.key());
-        let (id, outcome) = (SignedRequest::id(asker, nonce), state::Outcome::Done);
-        Ok(match state.operations.get(id) {
-            Some(operation) => end(call, operation, outcome, Some(call.operator)),
-            None if state.end_of(id).is_some() => Vec::new(),
-            None => vec![Change::SetOperation(Operation::ended(id, asker, call.issue().at, outcome))],
-        })
+        let served = Operation::ended(
+            SignedRequest::id(call.key(), nonce),
+            call.key(),
+            call.issue().at,
+            state::Outcome::Done,
+        );
+        let is_news = call.state().end_of(served.id).is_none();
+        Ok(if is_news { end(call, &served, state::Outcome::Done, Some(call.operator)) } else { Vec::new() })
     };
     log_in_turn(plan, |_| Response::Done)
 }

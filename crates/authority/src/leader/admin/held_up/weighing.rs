@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use postern_admin::{Error, ErrorKind, RefusedRoster, Request, Response, SyncRoster};
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
-use postern_wire::pb::MeasureKind::{SuspendDevice, SuspendGrant};
-use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, pb};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId};
 
-use super::ending;
+use super::ending::{end, turn_hold};
 use super::preview::preview;
 use crate::leader::admin::session::attempt::Attempt;
 use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
@@ -18,7 +17,7 @@ use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
 use crate::shelf::Shelved;
 use crate::state::{
-    self, Change, DeviceIndex, Hold, Operation, OperatorIndex, Progress, ROOT_OPERATOR, State, What, measure,
+    self, Change, DeviceIndex, Hold, Operation, OperatorIndex, Progress, ROOT_OPERATOR, State, What,
 };
 
 /// A preview's handler may report progress, which goes nowhere.
@@ -101,13 +100,13 @@ impl Weighing {
             _ if call.state().end_of(operation.id).is_some() => Vec::new(),
             _ if operation.progress == Progress::Kept => hold(call, operation.clone(), losses, refusal),
             Some(present) if refusal.is_none() && is_done(call.state(), present, &losses) => {
-                ending::end(call, present, state::Outcome::Done, None)
+                end(call, present, state::Outcome::Done, None)
             }
             Some(present) if refusal.is_none() => hold_new_edges(call, present, losses),
             _ => Vec::new(),
         };
         reign.confirmed_holds.retain(|id| turn.state.operations.get(*id).is_some());
-        if !changes.iter().any(|it| matches!(it, Change::AdvanceOperation(_, Progress::Ended(_)))) {
+        if !changes.iter().any(|it| matches!(it, Change::SetOperation(it) if it.hold().is_none())) {
             reign.confirmed_holds.insert(operation.id);
         }
         if !changes.is_empty() {
@@ -227,9 +226,9 @@ fn hold(
     let mut changes = Vec::new();
     // A file that would be refused may be damaged, and must not suspend the fleet.
     if let Some(refusal) = refusal.as_ref().filter(|it| is_sync || it.kind == ErrorKind::Forbidden) {
-        let subject = format!("{}: {}", describe(state, &operation), refusal.message);
+        let subject = format!("{}: {}", operation.describe(state), refusal.message);
         changes.push(audit(call.turn, "authority", "hold nothing", subject, None));
-        changes.extend(end_at_once(call, operation, state::Outcome::Refused(String::new())));
+        changes.extend(end(call, &operation, state::Outcome::Refused(String::new()), None));
         return changes;
     }
     if let Some(list) = request
@@ -264,23 +263,23 @@ fn hold(
             request,
             None | Some(Request::Restrict(_) | Request::ReplaceDevice { is_broken: false, .. })
         );
-    let keys = std::mem::take(&mut losses.keys);
-    let hold =
-        Hold { is_unresolved, closes_everything: is_unresolved && !scope.is_limited(), suspects_theft, keys };
-    let suspensions = suspensions(state, &operation, losses)
-        .map(|it| pb::Measure { cause: operation.cause(suspects_theft), ..it });
-    let holds_mail = suspensions.iter().any(|it| !it.subjects.is_empty());
-    if !holds_mail && !hold.closes_everything && hold.keys.is_empty() {
-        changes.extend(end_at_once(call, operation, state::Outcome::Done));
+    let (keys, closes_everything) = (std::mem::take(&mut losses.keys), is_unresolved && !scope.is_limited());
+    let held = losers(state, &operation, losses);
+    if held.iter().all(Vec::is_empty) && !closes_everything && keys.is_empty() {
+        changes.extend(end(call, &operation, state::Outcome::Done, None));
         return changes;
     }
+    operation.progress = Progress::HeldUp(Hold { is_unresolved, closes_everything, suspects_theft, keys });
     // A restore brings this revocation back, perhaps after an operator has resumed what it held.
     let request = RequestId(
         Hash::of(&[b"postern/1/hold", &operation.id.0, &[u8::from(request.is_some())]]).first_half(),
     );
-    changes.extend(holds_mail.then(|| suspend(call, &operation, request, suspensions.into())));
-    changes.push(audit(call.turn, "authority", "hold", describe(state, &operation), Some(request)));
-    operation.progress = Progress::HeldUp(hold);
+    match turn_hold(call, &operation, (request, None), (true, held)) {
+        none if none.is_empty() => {
+            changes.push(audit(call.turn, "authority", "hold", operation.describe(state), None))
+        }
+        holding => changes.extend(holding),
+    }
     changes.push(Change::SetOperation(operation));
     changes
 }
@@ -292,41 +291,17 @@ fn hold_new_edges(call: &mut Call, operation: &Operation, mut losses: Losses) ->
     let is_new = |it| edges[it].not_before + CHECKPOINT_WIDTH_MAX > operation.asked_at;
     let by_rule = losses.movers.is_some();
     losses.grants.retain(|id| by_rule && !held.contains(id) && edges.by_id(GrantId(*id)).is_some_and(is_new));
-    let [_, of_edges] = suspensions(state, operation, losses);
-    if of_edges.subjects.is_empty() {
-        return Vec::new();
-    }
-    let cause = operation.cause(operation.hold().is_some_and(|it| it.suspects_theft));
-    let request = RequestId(call.turn.entropy.bytes());
-    vec![
-        suspend(call, operation, request, vec![pb::Measure { cause, ..of_edges }]),
-        audit(call.turn, "authority", "hold", describe(state, operation), Some(request)),
-    ]
+    let ([_, grants], request) = (losers(state, operation, losses), RequestId(call.turn.entropy.bytes()));
+    turn_hold(call, operation, (request, None), (true, [Vec::new(), grants]))
 }
 
-fn suspend(call: &Call, operation: &Operation, request: RequestId, measures: Vec<pb::Measure>) -> Change {
-    let reason = format!("held for a request that is NOT carried out: {}", describe(call.state(), operation));
-    Change::Restrict(ending::order(call, request, measures, &reason, None))
-}
-
-fn end_at_once(call: &mut Call, mut operation: Operation, outcome: state::Outcome) -> Vec<Change> {
-    if let Some(its_words) = call.state().operations.get(operation.id) {
-        return ending::end(call, its_words, outcome, None);
-    }
-    (operation.what.request, operation.progress) = (None, Progress::Ended(outcome));
-    vec![Change::SetOperation(operation)]
-}
-
-pub(super) fn describe(state: &State, operation: &Operation) -> String {
-    format!("{:?} by {}", operation.what.words, state.operators.name_of(operation.asker))
-}
-
-/// Only for phones that are older than the request, and only of edges that no device's suspension covers.
-fn suspensions(
+/// The ids of the devices and grants to hold: only phones that are older than the request, and only edges that no
+/// device's suspension covers.
+fn losers(
     state: &State,
     operation: &Operation,
     Losses { mut devices, mut grants, movers, .. }: Losses,
-) -> [pb::Measure; 2] {
+) -> [Vec<[u8; 16]>; 2] {
     let (all, edges) = (state.directory.devices(), state.directory.grants());
     // A phone is dated by the late bound on the time. A mark of release 0.5.0 has no date.
     let is_older = |it: DeviceIndex| {
@@ -340,5 +315,5 @@ fn suspensions(
         let ends = edges.by_id(GrantId(*id)).map(|it| [edges[it].sender, edges[it].recipient]);
         ends.is_some_and(|ends| ends.into_iter().all(|it| is_meant(it) && !held.contains(&it)))
     });
-    [measure(SuspendDevice, devices.into_iter()), measure(SuspendGrant, grants.into_iter())]
+    [devices, grants].map(Vec::from_iter)
 }

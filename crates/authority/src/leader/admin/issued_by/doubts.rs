@@ -1,16 +1,12 @@
 //! What a key has done that `--issued-by` cannot undo. The answer names each, with what the operator must do.
 
-use postern_admin::Selection;
-
 use super::given_up;
-use crate::leader::admin::restrict::selection::was_issued;
 use crate::leader::admin::session::check;
 use crate::state::released::zones;
-use crate::state::{Detail, GIVEN_UP, Record, State, Verb};
+use crate::state::{Detail, GIVEN_UP, Record, State, Suspects, Verb};
 
-pub(super) fn of(state: &State, selection: &Selection) -> Vec<String> {
-    let (is_hit, operators) = (was_issued(state, selection), &state.operators);
-    let is_own = |it: &(u32, &Record)| it.1.is_among(operators, &is_hit);
+pub(super) fn of(state: &State, suspects: &Suspects) -> Vec<String> {
+    let (operators, is_own) = (&state.operators, |it: &(u32, &Record)| suspects.include_record(it.1));
     let is_trusted = |it: &(u32, &Record)| {
         !is_own(it) && it.1.is_among(operators, |it| operators.all[it.by].revoked.is_none())
     };
@@ -25,7 +21,7 @@ pub(super) fn of(state: &State, selection: &Selection) -> Vec<String> {
             subject(index)
         )
     });
-    let given_up = given_up::requests(state, selection).into_iter().map(|(index, _, named)| {
+    let given_up = given_up::requests(state, suspects).map(|(index, _, named)| {
         let rest = if named.has_more { ", whose further names may be lost, and NOT closed" } else { "" };
         format!(
             "it has given up \"{}\"{rest}: repeat that request",

@@ -8,11 +8,12 @@ use postern_admin::{Action, Restricted, Selection};
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Hash, pb};
 
-use super::undo::Undoing;
-use crate::leader::admin::restrict::selection::{Selected, cause_of_operator, was_issued};
+use crate::leader::admin::restrict::selection::{Selected, cause_of_operator};
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::check;
-use crate::state::{Cut, DeviceIndex, Difference, GrantIndex, Outlook, State, measure, subjects};
+use crate::state::{
+    Cut, DeviceIndex, Difference, GrantIndex, Outlook, State, Suspects, Undoing, measure, subjects,
+};
 
 /// A few milliseconds of look-ups.
 const GRANTS_A_STEP: GrantIndex = 8_192;
@@ -42,8 +43,9 @@ impl TouchedEdges {
         then: impl FnOnce(&mut Call, Self) -> Outcome + Send + 'static,
     ) -> Outcome {
         let (state, now) = (call.state(), call.time().early);
-        let (reopened, mut next) = (reopened_by(state, &selection), 0);
-        let change = Undoing::of(state, &selection, action).rearrangement(call);
+        let suspects = Suspects::of(state, &selection);
+        let (reopened, mut next) = (reopened_by(state, &suspects), 0);
+        let change = Undoing::of(state, &suspects, action).rearrangement(state, call.issue(), now);
         let mut work = Some((Self::default(), Difference::begin(&state.directory, &change, now), then));
         repeat(move |call| {
             let directory = &call.state().directory;
@@ -73,7 +75,7 @@ impl TouchedEdges {
         among: std::ops::Range<GrantIndex>,
     ) {
         let (state, directory, now) = (call.state(), &call.state().directory, call.time().early);
-        let (is_hit, grants, first) = (was_issued(state, selection), directory.grants(), self.all.len());
+        let (suspects, grants, first) = (Suspects::of(state, selection), directory.grants(), self.all.len());
         for index in among.filter(|it| directory.edges().is_standing(*it)) {
             let grant = &grants[index];
             let is_due = if action == Action::Resume { Outlook::reopens } else { Outlook::holds };
@@ -88,7 +90,7 @@ impl TouchedEdges {
             let matters = action == Action::Resume || grants.has_explicit_term(index, now);
             let mut own = directory.edges().grants_between(grant.sender, grant.recipient);
             if matters
-                && (directory.issues(index).any(|it| is_hit(&it))
+                && (directory.issues(index).any(|it| suspects.include(&it))
                     || own.any(|it| reopened.contains(&grants[it].id)))
             {
                 self.all.push(index);
@@ -137,9 +139,9 @@ pub(crate) fn by_key(state: &State, selection: &Selection, action: Action, edges
 }
 
 /// To reopen an edge is to grant it, though the grant keeps its issuers.
-fn reopened_by(state: &State, selection: &Selection) -> BTreeSet<GrantId> {
-    let is_hit = was_issued(state, selection);
-    let own = (1..).map_while(|number| state.revocations.get(number)).filter(|it| is_hit(&it.issue));
+fn reopened_by(state: &State, suspects: &Suspects) -> BTreeSet<GrantId> {
+    let own =
+        (1..).map_while(|number| state.revocations.get(number)).filter(|it| suspects.include(&it.issue));
     let reopenings = own.flat_map(|it| it.measures()).filter(|it| it.kind() == MeasureKind::ReopenGrant);
     reopenings.flat_map(|it| Vec::from_iter(subjects(&it).map(GrantId))).collect()
 }

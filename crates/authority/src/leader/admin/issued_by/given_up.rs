@@ -4,29 +4,29 @@
 use postern_admin::{FirstTargets, Selection};
 use postern_wire::{DeviceId, Time};
 
-use crate::leader::admin::restrict::selection::{Selected, was_issued};
-use crate::state::{Detail, State};
+use crate::leader::admin::restrict::selection::Selected;
+use crate::state::{Detail, State, Suspects};
 
 /// Each with its record's index, and when it was given up.
-pub(super) fn requests<'a>(state: &'a State, selection: &Selection) -> Vec<(u32, Time, &'a FirstTargets)> {
-    let (records, is_hit) = (state.audit.newest_first(), was_issued(state, selection));
-    let own =
-        records.take_while(|_| selection.issued_by.is_some()).filter_map(|(index, record)| {
-            match &record.detail {
-                Detail::GivenUp(named) if record.is_among(&state.operators, &is_hit) => {
-                    Some((index, record.at, named))
-                }
-                _ => None,
-            }
-        });
-    own.collect()
+pub(super) fn requests<'a>(
+    state: &'a State,
+    suspects: &Suspects,
+) -> impl Iterator<Item = (u32, Time, &'a FirstTargets)> {
+    let records = state.audit.newest_first().take_while(|_| !suspects.keys.is_empty());
+    records.filter_map(|(index, record)| match &record.detail {
+        Detail::GivenUp(named) if suspects.include_record(record) => Some((index, record.at, named)),
+        _ => None,
+    })
 }
 
-/// The ids of the grants and the phones that it had named. A name's later phone is not meant.
-pub(super) fn spared(state: &State, at: Time, named: &FirstTargets) -> impl Iterator<Item = [u8; 16]> {
-    let selection = Selection { targets: named.targets.clone(), ..Default::default() };
-    let selected = Selected::by(state, &selection).map(|it| it.0).unwrap_or_default();
-    let ([mut phones, grants], devices) = (selected.subjects(state), state.directory.devices());
-    phones.retain(|(id, _)| devices.by_id(DeviceId(*id)).is_some_and(|it| devices[it].issue.at <= at));
-    phones.into_iter().chain(grants).map(|(id, _)| id)
+/// When each was given up, and the ids of the grants and the phones that it had named. A name's later phone is not meant.
+pub(super) fn spared(state: &State, suspects: &Suspects) -> Vec<(Time, Vec<[u8; 16]>)> {
+    let spared = |(_, at, named): (u32, Time, &FirstTargets)| {
+        let selection = Selection { targets: named.targets.clone(), ..Default::default() };
+        let selected = Selected::by(state, &selection).map(|it| it.0).unwrap_or_default();
+        let ([mut phones, grants], devices) = (selected.subjects(state), state.directory.devices());
+        phones.retain(|(id, _)| devices.by_id(DeviceId(*id)).is_some_and(|it| devices[it].issue.at <= at));
+        (at, phones.into_iter().chain(grants).map(|(id, _)| id).collect())
+    };
+    requests(state, suspects).map(spared).collect()
 }

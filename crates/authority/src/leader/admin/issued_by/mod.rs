@@ -4,10 +4,6 @@
 mod doubts;
 pub(super) mod edges;
 mod given_up;
-mod releases;
-mod resumptions;
-mod traces;
-mod undo;
 
 use postern_admin::{Action, Error, Restrict, Selection};
 use postern_wire::pb::PersonDossier;
@@ -17,17 +13,17 @@ use postern_wire::{Hash, RequestId, pb};
 use super::missions::parts::COST_A_PART;
 use super::missions::rearrange;
 use super::missions::rule_parts::RuleParts;
-use super::restrict::selection::{Selected, Subject, was_issued};
+use super::restrict::selection::{Selected, Subject};
 use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
 use crate::proto::Proto;
 use crate::state::released::zones;
-use crate::state::{Act, Change, DeviceIndex, GrantIndex, Rearrangement, State, Verb};
+use crate::state::{
+    Act, Change, DeviceIndex, GrantIndex, Rearrangement, Releases, Resumptions, State, Suspects, Undoing,
+    Verb,
+};
 use edges::TouchedEdges;
-use releases::Releases;
-use resumptions::Resumptions;
-use undo::Undoing;
 
 /// All of it but the devices. It is empty unless the selection names a key.
 pub(super) struct Touched {
@@ -49,19 +45,26 @@ impl Touched {
         edges: TouchedEdges,
         selected: [&[Subject]; 2],
     ) -> Self {
-        let (state, is_hit) = (call.state(), was_issued(call.state(), selection));
+        let (state, suspects) = (call.state(), Suspects::of(call.state(), selection));
+        let selected = selected.into_iter().flatten().map(|it| it.0);
         let authors = (action == Action::Revoke && selection.issued_by.is_some()).then(|| state.authors());
         let ids = authors.into_iter().flatten().filter_map(|(of, issue)| match of {
-            Of::Device(name) if is_hit(&issue) => Some(state.people.of(name)?.device.clone()),
+            Of::Device(name) if suspects.include(&issue) => Some(state.people.of(name)?.device.clone()),
             _ => None,
         });
         let cuts_off = action != Action::Resume && selection.issued_by.is_some();
         Self {
             edges,
-            doubts: if cuts_off { doubts::of(state, selection) } else { Vec::new() },
-            undoing: Undoing::of(state, selection, action),
-            releases: Releases::of(state, selection, action),
-            resumptions: Resumptions::of(state, selection, action, selected),
+            doubts: if cuts_off { doubts::of(state, &suspects) } else { Vec::new() },
+            undoing: Undoing::of(state, &suspects, action),
+            releases: Releases::of(state, &suspects, action),
+            resumptions: Resumptions::of(
+                state,
+                &suspects,
+                action,
+                selected,
+                given_up::spared(state, &suspects),
+            ),
             ids: ids.collect(),
         }
     }
@@ -79,7 +82,7 @@ impl Touched {
     }
 
     pub(super) fn rearrangement(&self, call: &Call) -> Rearrangement {
-        self.undoing.rearrangement(call)
+        self.undoing.rearrangement(call.state(), call.issue(), call.time().early)
     }
 
     /// Those that the key has lifted.
@@ -124,7 +127,7 @@ impl Restricting {
     ) -> Self {
         let state = call.state();
         measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
-        let mut change = undoing.rearrangement(call);
+        let mut change = undoing.rearrangement(state, call.issue(), call.time().early);
         change.reviewed.extend(edges.unfinished);
         let regranted =
             change.devices(&state.directory).into_iter().filter(|_| action == Action::Resume).collect();
@@ -132,8 +135,9 @@ impl Restricting {
             call.reign.lanes.last_key_cut_off = call.serial();
             call.keep_out(undoing.memberships(state));
         }
+        let suspects = Suspects::of(state, &selection);
         let mut zone_authors = match action == Action::Suspend && selection.issued_by.is_some() {
-            true => zones::cards(state, was_issued(state, &selection)),
+            true => zones::cards(state, |it| suspects.include(it)),
             false => Vec::new(),
         };
         zone_authors.extend(undoing.untraced.iter().map(|it| zones::card(state, *it, Act::UNTRACED)));

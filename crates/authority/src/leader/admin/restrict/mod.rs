@@ -19,11 +19,9 @@ use super::session::call::{Call, Outcome, done, when};
 use super::session::check;
 use super::session::custodians::count_waiting;
 use super::session::job::Job;
-use crate::state::{Batch, Doubt, GrantIndex, Rows, State, measure};
+use crate::state::{Batch, Doubt, GrantIndex, Rows, State, Suspects, measure};
 use revocations::{describe, describe_request};
-use selection::{
-    Selected, Subject, check_as_shown, check_none_revoked, check_subject_count, given_since, was_issued,
-};
+use selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
 
 /// Counting more could hold the preview of a revocation up for over a second.
 const COUNTED_EDGES_MAX: usize = 75_000;
@@ -54,16 +52,16 @@ pub(super) fn restrict(call: &mut Call, restrict: Restrict) -> Outcome {
         Err(check::bad_input("--since narrows --issued-by, which is missing"))
     } else if selection.issued_by.is_some() || by_mission {
         // An import that is activated but not fully issued may add to what these select.
-        let (state, is_hit) = (call.state(), was_issued(call.state(), selection));
-        let matters =
-            |it: &Batch| is_hit(&it.issue) || (by_mission && matches!(it.rows, Rows::Devices { .. }));
+        let (state, suspects) = (call.state(), Suspects::of(call.state(), selection));
+        let matters = |it: &Batch| {
+            suspects.include(&it.issue) || (by_mission && matches!(it.rows, Rows::Devices { .. }))
+        };
         let last = state.directory.imports.through_last(matters);
         // So may grants that are under way, unless the key is revoked. This holds a lane, so no later ones keep it waiting.
-        let keys = Vec::from_iter(selection.issued_by.iter().flat_map(|name| state.operators.named(name)));
+        let keys = suspects.keys;
         let awaits_grants =
             !restrict.preview && keys.iter().any(|it| state.operators.all[*it].revoked.is_none());
         let cut_off = keys.first().copied().filter(|_| restrict.action != Action::Resume);
-        drop(is_hit);
         let is_settled = move |call: &mut Call| {
             let own = call.so_far.lane.as_mut().zip(cut_off);
             let is_settled = own.is_none_or(|(place, key)| call.reign.lanes.take_key(place, key))
@@ -159,7 +157,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
             .take(LISTED_MAX)
             .collect(),
         undone: undone.len(),
-        moved_back_ms: given_since(state, selection).map_or(0, |it| state.steps.doubt_ms(it)),
+        moved_back_ms: Suspects::of(state, selection).given.map_or(0, |it| state.steps.doubt_ms(it)),
         undone_names: undone.iter().take(LISTED_MAX).cloned().collect(),
         not_undone: touched.doubts.iter().take(LISTED_MAX).cloned().collect(),
         only_suspended: spared.names(state),

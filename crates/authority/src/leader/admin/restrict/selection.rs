@@ -5,14 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use postern_admin::limits::{LISTED_MAX, SUBJECTS_MAX};
 use postern_admin::{Action, Error, OtherMission, Restricted, Selection, Target};
-use postern_wire::{Partition, Time, pb};
+use postern_wire::{Partition, pb};
 
 use crate::leader::admin::devices::lost;
 use crate::leader::admin::pending::is_pending;
 use crate::leader::admin::session::check::{self, Faults};
 use crate::state::{
-    Device, DeviceIndex, Footing, GivenTime, GrantIndex, Issue, MissionIndex, Restriction, State,
-    UNKNOWN_OPERATOR,
+    Device, DeviceIndex, Footing, GrantIndex, Issue, MissionIndex, Restriction, State, Suspects,
 };
 
 /// A device's or a grant's id, and what holds for it now.
@@ -69,11 +68,11 @@ impl Selected {
     /// key in `issued_by` has invited stays, since no repeat can hit that by mistake.
     pub(crate) fn take_successors(&mut self, state: &State, selection: &Selection) -> Self {
         let (devices, grants) = (state.directory.devices(), state.directory.grants());
-        let is_hit = was_issued(state, selection);
+        let suspects = Suspects::of(state, selection);
         let is_later_phone = |it: &DeviceIndex| {
             devices.phones_of_name(*it).nth(1).is_some()
                 && !devices[*it].restriction.is_revoked()
-                && !is_hit(&devices[*it].issue)
+                && !suspects.include(&devices[*it].issue)
         };
         let is_regranted = |it: &GrantIndex| {
             let mut all = state.directory.edges().grants_between(grants[*it].sender, grants[*it].recipient);
@@ -302,26 +301,26 @@ impl Selected {
 
     /// Only the devices.
     fn add_issued(&mut self, state: &State, name: &str, selection: &Selection) -> Result<(), Error> {
-        let (directory, keys) = (&state.directory, state.operators.named(name));
-        if keys.is_empty() {
+        let (directory, suspects) = (&state.directory, Suspects::of(state, selection));
+        if suspects.keys.is_empty() {
             return Err(check::not_found("operator", name));
         }
-        let is_hit = was_issued(state, selection);
-        let since = given_since(state, selection).map(|it| state.steps.earliest_stamp(it));
+        let since = suspects.given.map(|it| state.steps.earliest_stamp(it));
         let had_open_invite = |device: &Device| {
             let was_open =
                 |since| device.invite_expiry > since && device.joined_at.is_none_or(|at| at >= since);
-            selection.open_invites && keys.contains(&device.issue.by) && since.is_some_and(was_open)
+            selection.open_invites && suspects.keys.contains(&device.issue.by) && since.is_some_and(was_open)
         };
         let devices = directory
             .devices()
             .indexed()
-            .filter(|(_, device)| is_hit(&device.issue) || had_open_invite(device));
+            .filter(|(_, device)| suspects.include(&device.issue) || had_open_invite(device));
         let surely_since = selection.since.map(|since| {
             state.audit.earliest_date_since(&state.operators, state.steps.undoubted_stamp(since))
         });
-        let is_misdated =
-            |issue: Issue| is_hit(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since;
+        let is_misdated = |issue: Issue| {
+            suspects.include(&issue) && Some(directory.dates().moment(issue.at).at) < surely_since
+        };
         let (misdated, devices): (Vec<_>, Vec<_>) = devices
             .partition(|(_, it)| is_misdated(it.issue) && (it.joined_at.is_some() || !had_open_invite(it)));
         self.misdated.extend(misdated.into_iter().map(|(index, _)| index));
@@ -338,38 +337,6 @@ pub(crate) fn cause_of_mission(state: &State, mission: MissionIndex) -> Bytes {
 pub(crate) fn cause_of_operator(state: &State, name: &str) -> Bytes {
     let first_key = state.operators.named(name).first().copied();
     state.cause("operator", first_key.map_or(name, |key| state.operators.name(key)))
-}
-
-/// Tells the acts that `issued_by` and `since` mean.
-pub(crate) fn was_issued(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
-    let keys = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
-    let since = earliest_date(state, selection);
-    move |issue| keys.contains(&issue.by) && since.is_none_or(|since| issue.at >= since)
-}
-
-/// That an act from after `since` can bear.
-pub(crate) fn earliest_date(state: &State, selection: &Selection) -> Option<Time> {
-    given_since(state, selection)
-        .map(|it| state.audit.earliest_date_since(&state.operators, state.steps.earliest_stamp(it)))
-}
-
-pub(crate) fn given_since(state: &State, selection: &Selection) -> Option<GivenTime> {
-    let cut_off_at = selection.issued_by.as_ref().and_then(|name| key_revoked_at(state, name));
-    Some(GivenTime { at: selection.since?, clocks_were_right: selection.clocks_were_right, cut_off_at })
-}
-
-/// When the last of the operator's keys was revoked, if all are.
-pub(crate) fn key_revoked_at(state: &State, operator: &str) -> Option<Time> {
-    let numbers = state.operators.named(operator).into_iter().map(|it| state.operators.all[it].revoked);
-    state.revoked_at(numbers.collect::<Option<Vec<_>>>()?.into_iter().max()?)
-}
-
-/// Tells the acts of other keys that are revoked. Two stolen keys would else each keep the other's act in force.
-pub(crate) fn was_issued_in_doubt(state: &State, selection: &Selection) -> impl Fn(&Issue) -> bool {
-    let own = selection.issued_by.as_ref().map(|name| state.operators.named(name)).unwrap_or_default();
-    move |&Issue { by, .. }| {
-        by != UNKNOWN_OPERATOR && !own.contains(&by) && state.operators.all[by].revoked.is_some()
-    }
 }
 
 /// Fails if any target that is named by itself is revoked.
