@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::histories::{self, Course, Holding, Standing};
 use crate::membership;
 use crate::node::{Node, Raft};
+use crate::raft_links::Links;
 use crate::restart::Restart;
 use crate::rpc::{ProbeAnswer, probe};
 use crate::stage::Stage;
@@ -29,6 +30,8 @@ use crate::types::{LogId, Term, Vote, node_id};
 const PROBE_TIME_MAX: Duration = Duration::from_millis(1_500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Raft does not notice a host that hangs. It serves no relay, so after three such rounds the leader hands over.
+const HOST_HANGS_AFTER: Duration = Duration::from_secs(10);
 
 /// Returns, before Raft starts, once enough nodes have answered.
 pub(crate) async fn hear_peers(node: &Node) -> Result<Option<LogId>, Error> {
@@ -170,9 +173,13 @@ pub(crate) async fn keep_in_touch(node: Arc<Node>, raft: Raft) -> Result<(), Err
         for (answer, key) in round.answers.iter().zip(&round.answered) {
             let Some(peer) = roster.all().find(|peer| peer.key == *key).cloned() else { continue };
             let is_astray = answer.roster.is_superseded_by(&roster);
-            node.host.run(move |host| host.links.note_answer(peer, is_astray));
+            node.links.run(move |links| links.note_answer(peer, is_astray));
         }
-        let own = node.host.ask(|host| host.audience.size()).await?;
+        if let Some(estranged) = node.links.ask(Links::take_estranged).await? {
+            node.host.run(move |host| host.logic.send_relay_to(&mut host.reactor, &estranged));
+        }
+        let own =
+            timeout(HOST_HANGS_AFTER, node.host.ask(|host| host.audience.size())).await.unwrap_or(Ok(0))?;
         let answers = round.answers.iter().zip(round.answered);
         let able = answers.filter(|(answer, key)| {
             raft.is_leader() && answer.durable.is_some() && node.roster().is_voter(*key)
@@ -265,7 +272,7 @@ async fn ask_all(node: &Node) -> Result<Round, Error> {
 
 async fn ask(node: &Node, peer: &Contact) -> Option<ProbeAnswer> {
     let asked = BootTime::now();
-    let answer = timeout(PROBE_TIME_MAX, probe(&node.host, peer)).await.ok().and_then(Result::ok);
+    let answer = timeout(PROBE_TIME_MAX, probe(&node.links, peer)).await.ok().and_then(Result::ok);
     let index = |position: Position| position.last.map_or(0, |last| last.index);
     let news = answer.as_ref().map(|it| NodeNews {
         version: it.version.clone(),

@@ -5,10 +5,10 @@
 
 use bytes::Bytes;
 use postern_authority::Authority;
-use postern_net::Reactor;
 use postern_wire::{PublicKey, SigningKey, Statement};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
+use crate::handle::Handle;
 use crate::raft_links::{Lane, Links};
 use crate::roster::Roster;
 use crate::rpc::{countersignature_in, countersigning_request};
@@ -24,21 +24,15 @@ impl Countersigning {
     }
 
     /// Call it before the logic's proposals are passed on.
-    pub(crate) fn ask(
-        &mut self,
-        reactor: &mut Reactor,
-        links: &mut Links,
-        logic: &mut Authority,
-        roster: &Roster,
-    ) {
+    pub(crate) fn ask(&mut self, links: &Handle<Links>, logic: &mut Authority, roster: &Roster) {
         for statement in logic.take_statements() {
             let request = countersigning_request(statement);
             for peer in roster.voters.iter().filter(|peer| peer.key != self.key.public()) {
                 let (reply, answer) = oneshot::channel();
-                links.call(reactor, peer.clone(), Lane::Log, &request, reply);
                 self.asked.push((statement, peer.key, answer));
+                let (peer, request) = (peer.clone(), request.clone());
+                links.run(move |links| links.call(peer, Lane::Log, &request, reply));
             }
-            reactor.flush();
             logic
                 .countersign(statement, &self.key, &roster.voters)
                 .inspect(|by| logic.hear_countersignature(statement, by));

@@ -1,38 +1,34 @@
-//! The thread that owns the sockets and the authority's logic.
+//! The thread that owns the authority's logic, and every socket but Raft's.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::mpsc as std_mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_admin::NodeRequest;
 use postern_authority::{Authority, Command, NodeList};
-use postern_net::{Reactor, Waker};
-use postern_wire::{BootTime, LinkId, SigningKey, Statement, pb};
+use postern_net::{Event, Reactor};
+use postern_wire::{BootTime, LinkId, Service, SigningKey, Statement, pb};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::audience::Audience;
 use crate::countersigning::Countersigning;
+use crate::handle::{Handle, Tasks};
 use crate::inquiry::Inquiry;
-use crate::raft_links::{Caller, Links};
+use crate::raft_links::Links;
 use crate::roster::Roster;
 
-/// Raft's links are checked for silence this often.
 const IDLE_MAX: Duration = Duration::from_millis(250);
-
-type Task = Box<dyn FnOnce(&mut Host) + Send>;
 
 pub(crate) struct Host {
     pub reactor: Reactor,
     pub logic: Authority,
-    pub links: Links,
+    links: Handle<Links>,
     pub audience: Audience,
     pub inquiry: Inquiry,
     countersigning: Countersigning,
     /// Operators' links with a node request under way, and how to tell its task that they have closed.
     pub watched: BTreeMap<LinkId, oneshot::Sender<()>>,
-    tasks: std_mpsc::Receiver<Task>,
     proposals: mpsc::UnboundedSender<Vec<Command>>,
     requests: mpsc::UnboundedSender<(LinkId, NodeRequest, oneshot::Receiver<()>)>,
     keepings: mpsc::UnboundedSender<Vec<(LinkId, Bytes)>>,
@@ -43,17 +39,10 @@ pub(crate) struct Outputs {
     pub proposals: mpsc::UnboundedReceiver<Vec<Command>>,
     /// Each with a channel that ends when the operator's link does.
     pub requests: mpsc::UnboundedReceiver<(LinkId, NodeRequest, oneshot::Receiver<()>)>,
-    pub callers: mpsc::UnboundedReceiver<Caller>,
     /// Those that are later than the roster.
     pub lists: mpsc::UnboundedReceiver<NodeList>,
     /// See [`Authority::take_keepings`].
     pub keepings: mpsc::UnboundedReceiver<Vec<(LinkId, Bytes)>>,
-}
-
-#[derive(Clone)]
-pub(crate) struct Handle {
-    tasks: std_mpsc::Sender<Task>,
-    waker: Waker,
 }
 
 impl Host {
@@ -62,38 +51,41 @@ impl Host {
         logic: Authority,
         roster: Roster,
         key: SigningKey,
-    ) -> (Self, Handle, Outputs) {
-        let (task_sender, tasks) = std_mpsc::channel();
+        links: Handle<Links>,
+    ) -> (Self, Outputs) {
         let (proposal_sender, proposals) = mpsc::unbounded_channel();
         let (request_sender, requests) = mpsc::unbounded_channel();
-        let (caller_sender, callers) = mpsc::unbounded_channel();
         let (list_sender, lists) = mpsc::unbounded_channel();
         let (keeping_sender, keepings) = mpsc::unbounded_channel();
-        let handle = Handle { tasks: task_sender, waker: reactor.waker() };
         let host = Self {
             reactor,
             logic,
-            links: Links::new(caller_sender),
+            links,
             audience: Audience::default(),
             inquiry: Inquiry::new(roster, list_sender),
             countersigning: Countersigning::new(key),
             watched: BTreeMap::new(),
-            tasks,
             proposals: proposal_sender,
             requests: request_sender,
             keepings: keeping_sender,
         };
-        (host, handle, Outputs { proposals, requests, callers, lists, keepings })
+        (host, Outputs { proposals, requests, lists, keepings })
     }
 
     /// Runs until every [`Handle`] is gone.
-    pub(crate) fn run(mut self) -> io::Result<()> {
+    pub(crate) fn run(mut self, tasks: &Tasks<Self>) -> io::Result<()> {
         let mut due = BootTime::now();
         loop {
             self.reactor.wait(due.min(BootTime::now() + IDLE_MAX))?;
             while let Some(event) = self.reactor.next_event() {
-                let Some(event) = self.links.take(&mut self.reactor, event) else { continue };
-                if let postern_net::Event::Closed { link, .. } = event {
+                if let Event::Opened { link, service: Service::Raft, peer } = event {
+                    let opened = self.reactor.hand_over(link);
+                    opened
+                        .into_iter()
+                        .for_each(|opened| self.links.run(move |links| links.accept(opened, peer)));
+                    continue;
+                }
+                if let Event::Closed { link, .. } = event {
                     self.watched.remove(&link);
                 }
                 self.audience.observe(&event, &self.logic);
@@ -101,19 +93,9 @@ impl Host {
                     event.give_to(&mut self.logic, &mut self.reactor);
                 }
             }
-            loop {
-                match self.tasks.try_recv() {
-                    Ok(task) => task(&mut self),
-                    Err(std_mpsc::TryRecvError::Empty) => break,
-                    Err(std_mpsc::TryRecvError::Disconnected) => return Ok(()),
-                }
+            if !tasks.run_on(&mut self) {
+                return Ok(());
             }
-            self.links.drop_silent(&mut self.reactor);
-            if let Some(node) = self.links.take_estranged() {
-                self.logic.send_relay_to(&mut self.reactor, &node);
-            }
-            // Raft's frames leave before the logic's poll, which may be long.
-            self.reactor.flush();
             self.countersigning.hear(&mut self.logic);
             due = self.reactor.settle(&mut self.logic);
             let keepings = self.logic.take_keepings();
@@ -133,7 +115,7 @@ impl Host {
 
     /// A closed channel means that the process is ending, and loses nothing that was promised.
     fn pass_on(&mut self) {
-        self.countersigning.ask(&mut self.reactor, &mut self.links, &mut self.logic, &self.inquiry.roster);
+        self.countersigning.ask(&self.links, &mut self.logic, &self.inquiry.roster);
         let proposals = self.logic.take_proposals();
         if !proposals.is_empty() {
             let _ = self.proposals.send(proposals);
@@ -143,23 +125,5 @@ impl Host {
             self.watched.insert(link, open);
             let _ = self.requests.send((link, request, closed));
         }
-    }
-}
-
-impl Handle {
-    /// Tasks run in the order in which they were sent.
-    pub(crate) fn run(&self, task: impl FnOnce(&mut Host) + Send + 'static) {
-        if self.tasks.send(Box::new(task)).is_ok() {
-            self.waker.wake();
-        }
-    }
-
-    pub(crate) async fn ask<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Host) -> T + Send + 'static,
-    ) -> io::Result<T> {
-        let (reply, answer) = oneshot::channel();
-        self.run(|host| drop(reply.send(task(host))));
-        answer.await.map_err(|_| io::Error::other("the network thread has ended"))
     }
 }

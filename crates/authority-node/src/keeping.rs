@@ -74,7 +74,7 @@ impl Fetching {
 
 async fn fetch(node: &Node, peer: &Contact) -> io::Result<()> {
     let so_far = node.host.ask(|host| host.logic.kept_so_far()).await?;
-    let requests = rpc::fetch_kept(&node.host, peer, so_far).await?;
+    let requests = rpc::fetch_kept(&node.links, peer, so_far).await?;
     if !requests.is_empty() {
         node.host.run(|host| host.logic.keep_too(requests));
     }

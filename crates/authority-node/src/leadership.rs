@@ -33,9 +33,8 @@ pub(crate) async fn follow_and_lead(
 ) -> Result<(), Error> {
     let mut told = None;
     loop {
-        let (vote, leads, leader) = read_metrics(&raft, |metrics| {
-            (metrics.vote, metrics.state.is_leader() && is_in_touch(metrics), other_leader(metrics))
-        });
+        let (vote, leads, leader) =
+            read_metrics(&raft, |metrics| (metrics.vote, metrics.state.is_leader(), other_leader(metrics)));
         if leads {
             tell_following(&node, &mut told, None);
             tokio::select! {
@@ -78,11 +77,17 @@ async fn until(raft: &Raft, condition: impl Fn(&RaftMetrics<Types>) -> bool) {
 /// Ends when a proposal fails, since the logic counts on none being left out.
 async fn reign(node: &Arc<Node>, raft: &Raft, vote: Vote, proposals: &mut UnboundedReceiver<Vec<Command>>) {
     let mut fetching = Fetching::begin(node);
-    // Once this entry has been applied, so has all that earlier leaders committed.
-    if !raft.write_blank().await.is_ok_and(|written| written.log_id.leader_id == vote.leader_id) {
+    let _ = raft.trigger().heartbeat().await;
+    if timeout(ELECTION_TIMEOUT_MAX, until(raft, is_in_touch)).await.is_err() {
         return;
     }
-    // That took a round trip and a sync, so the answer is there as a rule.
+    // The log has all that earlier leaders committed, and ends with an entry of this term that commits the rest.
+    let (applied, last) = read_metrics(raft, |metrics| (metrics.last_applied, metrics.last_log_index));
+    let unapplied = node.log.commands_after(applied);
+    if !node.host.ask(move |host| host.logic.may_lead_before(&unapplied)).await.unwrap_or(false) {
+        until(raft, |metrics| metrics.last_applied.map(|id| id.index) >= last).await;
+    }
+    // That took a round trip, so the answer is there as a rule.
     if timeout(PATIENCE, fetching.first_answer()).await.is_err() {
         tracing::warn!("no other node has said yet which requests it keeps");
     }

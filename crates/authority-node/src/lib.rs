@@ -8,6 +8,7 @@ mod audience;
 mod countersigning;
 mod error;
 mod folder;
+mod handle;
 mod health;
 mod histories;
 mod host;

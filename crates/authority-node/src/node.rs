@@ -13,8 +13,10 @@ use tokio::task::block_in_place;
 
 use crate::error::Error;
 use crate::folder::{Folder, was_in_use, write_in_use, write_roster};
+use crate::handle::Handle;
 use crate::histories::{Holding, Standing};
-use crate::host::Handle;
+use crate::host::Host;
+use crate::raft_links::Links;
 use crate::restart::Restart;
 use crate::roster::Roster;
 use crate::stage::Stage;
@@ -31,7 +33,8 @@ pub(crate) fn read_metrics<T>(raft: &Raft, read: impl FnOnce(&openraft::RaftMetr
 
 pub(crate) struct Node {
     pub key: PublicKey,
-    pub host: Handle,
+    pub host: Handle<Host>,
+    pub links: Handle<Links>,
     pub started: BootTime,
     pub log: LogStore,
     pub snapshots: SnapshotFile,
@@ -63,7 +66,7 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn new(
         folder: &Folder,
-        host: Handle,
+        (host, links): (Handle<Host>, Handle<Links>),
         log: LogStore,
         snapshots: SnapshotFile,
         damage: Damage,
@@ -73,6 +76,7 @@ impl Node {
         let node = Self {
             key: folder.key.public(),
             host,
+            links,
             log,
             snapshots,
             raft: OnceLock::new(),
@@ -222,8 +226,8 @@ impl Node {
 
     fn announce(&self, roster: Roster) {
         let keys: BTreeSet<_> = roster.all().map(|member| member.key).collect();
+        self.links.run(|links| links.set_members(keys));
         self.host.run(|host| {
-            host.links.set_members(&mut host.reactor, keys);
             host.logic.set_members(roster.voters.clone());
             host.inquiry.roster = roster;
         });

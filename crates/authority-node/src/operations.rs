@@ -91,7 +91,7 @@ async fn replace(node: &Node, raft: &Raft, new: Contact, only_checks: bool) -> R
     if present.get_node(&id).is_some_and(|known| known.0.zone != new.zone || known.0.key != new.key) {
         return Err(Error::new(ErrorKind::Refused, "that key belongs to another zone's node"));
     }
-    if !matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.host, &new)).await, Ok(Ok(_))) {
+    if !matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.links, &new)).await, Ok(Ok(_))) {
         return Err(unavailable(format!("no node with that key answers at {}; start it first", new.address)));
     }
 
@@ -132,7 +132,7 @@ async fn check_room(node: &Node, new: &Contact) -> Result<(), Error> {
         if peer.key == node.key {
             return !node.has_room();
         }
-        matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.host, peer)).await, Ok(Ok(answer)) if answer.last_bytes.is_some())
+        matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.links, peer)).await, Ok(Ok(answer)) if answer.last_bytes.is_some())
     };
     let voters = node.roster().voters;
     let staying = Vec::from_iter(voters.iter().filter(|voter| voter.zone != new.zone).chain([new]));
@@ -158,7 +158,7 @@ async fn check_succession(node: &Node, new: &Contact) -> Result<(), Error> {
     }
     let answers = async |peer: &Contact| {
         peer.key == node.key
-            || matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.host, peer)).await, Ok(Ok(_)))
+            || matches!(timeout(NEWCOMER_SILENCE_MAX, probe(&node.links, peer)).await, Ok(Ok(_)))
     };
     let others = Vec::from_iter(voters.iter().filter(|voter| voter.zone != new.zone));
     let answering =

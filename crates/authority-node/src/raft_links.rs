@@ -1,22 +1,27 @@
-//! Raft's links, on the host thread.
+//! Raft's links, on a thread of their own, so that no heartbeat waits for a long command.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use postern_authority::Contact;
-use postern_net::{Event, Reactor};
+use postern_net::{Event, OpenLink, Reactor, Waker};
 use postern_wire::{BootTime, LinkId, Network, PublicKey, Service};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::handle::Tasks;
+
+/// The links are checked for silence this often.
+const IDLE_MAX: Duration = Duration::from_millis(250);
 /// So many in a row are not the work of a crash, or of news that is on its way.
 const REBUFFS_IN_A_ROW: u32 = 3;
 
 /// Each has its own link to a peer, so that nothing small waits behind something large.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
-    /// Probes keep it open, so votes use it too.
     Probe,
+    /// For votes too, which wait for the disk.
     Heartbeat,
     Log,
     Snapshot,
@@ -51,6 +56,9 @@ struct Outgoing {
 }
 
 pub(crate) struct Links {
+    pub reactor: Reactor,
+    /// Of the host, which looks for countersignatures only when it is awake.
+    host: Waker,
     members: BTreeSet<PublicKey>,
     outgoing: BTreeMap<LinkId, Outgoing>,
     incoming: BTreeMap<LinkId, (PublicKey, mpsc::UnboundedSender<Bytes>)>,
@@ -60,8 +68,10 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(callers: mpsc::UnboundedSender<Caller>) -> Self {
+    pub(crate) fn new(reactor: Reactor, host: Waker, callers: mpsc::UnboundedSender<Caller>) -> Self {
         Self {
+            reactor,
+            host,
             members: BTreeSet::new(),
             outgoing: BTreeMap::new(),
             incoming: BTreeMap::new(),
@@ -70,48 +80,48 @@ impl Links {
         }
     }
 
+    /// Runs until every handle is gone.
+    pub(crate) fn run(mut self, tasks: &Tasks<Self>) -> io::Result<()> {
+        while tasks.run_on(&mut self) {
+            self.drop_silent();
+            self.reactor.wait(BootTime::now() + IDLE_MAX)?;
+            while let Some(event) = self.reactor.next_event() {
+                self.take(event);
+            }
+        }
+        Ok(())
+    }
+
     /// Only these keys may call.
-    pub(crate) fn set_members(&mut self, reactor: &mut Reactor, members: BTreeSet<PublicKey>) {
+    pub(crate) fn set_members(&mut self, members: BTreeSet<PublicKey>) {
         for (link, _) in self.incoming.extract_if(.., |_, (key, _)| !members.contains(key)) {
-            reactor.close(link);
+            self.reactor.close(link);
         }
         self.members = members;
     }
 
     /// `reply` is dropped if the link ends first.
-    pub(crate) fn call(
-        &mut self,
-        reactor: &mut Reactor,
-        peer: Contact,
-        lane: Lane,
-        frame: &[u8],
-        reply: oneshot::Sender<Bytes>,
-    ) {
-        let known =
-            self.outgoing.iter().find(|(_, link)| link.lane == lane && link.peer == peer).map(|(id, _)| *id);
-        let id = known.unwrap_or_else(|| reactor.dial(Service::Raft, &peer.address, Some(peer.key)));
-        let heard = BootTime::now();
-        let link = self.outgoing.entry(id).or_insert(Outgoing {
-            peer,
-            lane,
-            waiting: VecDeque::new(),
-            heard,
-            has_opened: false,
-        });
+    pub(crate) fn call(&mut self, peer: Contact, lane: Lane, frame: &[u8], reply: oneshot::Sender<Bytes>) {
+        let (id, link) = self.reach(peer, lane);
         if link.waiting.is_empty() {
-            link.heard = heard;
+            link.heard = BootTime::now();
         }
         link.waiting.push_back(reply);
-        reactor.send(id, frame);
+        self.reactor.send(id, frame);
     }
 
-    /// Gives the event back unless it is about one of Raft's links.
-    pub(crate) fn take(&mut self, reactor: &mut Reactor, event: Event) -> Option<Event> {
+    fn reach(&mut self, peer: Contact, lane: Lane) -> (LinkId, &mut Outgoing) {
+        let known =
+            self.outgoing.iter().find(|(_, link)| link.lane == lane && link.peer == peer).map(|(id, _)| *id);
+        let id = known.unwrap_or_else(|| self.reactor.dial(Service::Raft, &peer.address, Some(peer.key)));
+        let new =
+            Outgoing { peer, lane, waiting: VecDeque::new(), heard: BootTime::now(), has_opened: false };
+        (id, self.outgoing.entry(id).or_insert(new))
+    }
+
+    fn take(&mut self, event: Event) {
         let id = event.link();
-        let ours = self.outgoing.contains_key(&id) || self.incoming.contains_key(&id);
         match event {
-            Event::Opened { service: Service::Raft, peer, .. } if !ours => self.accept(reactor, id, peer),
-            _ if !ours => return Some(event),
             Event::Frame { frame, .. } => self.deliver(id, frame),
             Event::Closed { .. } => {
                 let link = self.outgoing.remove(&id);
@@ -125,7 +135,6 @@ impl Links {
             }
             Event::Connected { .. } | Event::Drained { .. } => {}
         }
-        None
     }
 
     /// To a probe. A peer `is_astray` if it names outdated nodes: it answers one that has moved, but cannot dial it.
@@ -143,11 +152,13 @@ impl Links {
         estranged.next().map(|(_, (peer, _))| peer)
     }
 
-    fn accept(&mut self, reactor: &mut Reactor, link: LinkId, key: PublicKey) {
+    /// The node has one port, so the host has accepted the link.
+    pub(crate) fn accept(&mut self, opened: OpenLink, key: PublicKey) {
         if !self.members.contains(&key) {
-            return reactor.reset(link);
+            return;
         }
-        reactor.trust(link);
+        let Ok(link) = self.reactor.take_over(opened) else { return };
+        self.reactor.trust(link);
         let (sender, frames) = mpsc::unbounded_channel();
         self.incoming.insert(link, (key, sender));
         let _ = self.callers.send(Caller { link, key, frames });
@@ -162,16 +173,24 @@ impl Links {
         {
             link.heard = BootTime::now();
             let _ = reply.send(frame);
+            match (link.lane, link.peer.clone()) {
+                (Lane::Log, _) => self.host.wake(),
+                // An election then waits for no handshake, which the peer's host may be too busy for.
+                (Lane::Probe, peer) => [Lane::Heartbeat, Lane::Log, Lane::Kept]
+                    .into_iter()
+                    .for_each(|lane| _ = self.reach(peer.clone(), lane)),
+                _ => {}
+            }
         }
     }
 
     /// A probe is answered at once, so its silence ends the peer's slower links too.
-    pub(crate) fn drop_silent(&mut self, reactor: &mut Reactor) {
+    fn drop_silent(&mut self) {
         let now = BootTime::now();
         let is_silent =
             |link: &&Outgoing| !link.waiting.is_empty() && now - link.heard > link.lane.silence_max();
         let Some(peer) = self.outgoing.values().find(is_silent).map(|link| link.peer.key) else { return };
         let outgoing = self.outgoing.extract_if(.., |_, link| link.peer.key == peer).map(|(id, _)| id);
-        outgoing.for_each(|id| reactor.reset(id));
+        outgoing.for_each(|id| self.reactor.reset(id));
     }
 }

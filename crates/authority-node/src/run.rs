@@ -11,14 +11,17 @@ use postern_monitor::Monitor;
 use postern_mounts::Site;
 use postern_net::Reactor;
 use postern_wire::{Entropy, Service};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::error::{Error, about};
 use crate::folder::Folder;
+use crate::handle::Handle;
 use crate::host::{Host, Outputs};
 use crate::leadership::{ELECTION_TIMEOUT_MAX, ELECTION_TIMEOUT_MIN};
 use crate::node::{Node, Raft, read_metrics};
+use crate::raft_links::{Caller, Links};
 use crate::storage::{self, Machine};
 use crate::types::node_id;
 use crate::{
@@ -67,11 +70,16 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let monitor = health::open(config.metrics)?;
     tracing::info!(%address, %key, "authority node started");
 
-    let (host, handle, outputs) = Host::new(reactor, logic, folder.roster.clone(), folder.key.clone());
-    let node = Arc::new(Node::new(&folder, handle, log, snapshots, damage, backup, reach));
+    let (caller_sender, callers) = unbounded_channel();
+    let links = Links::new(Reactor::new(&folder.key, config.routes.clone())?, reactor.waker(), caller_sender);
+    let (to_links, links_tasks) = Handle::new(links.reactor.waker());
+    let (to_host, host_tasks) = Handle::new(reactor.waker());
+    let (host, outputs) =
+        Host::new(reactor, logic, folder.roster.clone(), folder.key.clone(), to_links.clone());
+    let node = Arc::new(Node::new(&folder, (to_host, to_links), log, snapshots, damage, backup, reach));
     *node.saved_requests.blocking_lock() = kept;
-    let (host_ended, host_outcome) = oneshot::channel();
-    thread::Builder::new().name("authority".into()).spawn(|| host_ended.send(host.run()))?;
+    let host_outcome = spawn("authority", move || host.run(&host_tasks))?;
+    let links_outcome = spawn("raft-links", move || links.run(&links_tasks))?;
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
@@ -81,8 +89,9 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let outcome = runtime.block_on(async {
         let mut restarts = node.restarts.subscribe();
         let restart = tokio::select! {
-            outcome = serve(node.clone(), outputs, monitor) => return outcome,
-            outcome = host_outcome => return Ok(outcome.map_err(|_| Error::stopped("the network thread failed"))??),
+            outcome = serve(node.clone(), outputs, callers, monitor) => return outcome,
+            outcome = host_outcome => return outcome,
+            outcome = links_outcome => return outcome,
             wished = restarts.wait_for(Option::is_some) => wished.map_err(Error::stopped)?.clone(),
         };
         restart::carry_out(&node, &data, folder.genesis.root, restart.expect("it was waited for")).await
@@ -91,8 +100,23 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     outcome
 }
 
-async fn serve(node: Arc<Node>, outputs: Outputs, monitor: Option<Monitor>) -> Result<(), Error> {
-    let Outputs { proposals, mut requests, mut callers, lists, keepings } = outputs;
+/// Returns the thread's outcome.
+fn spawn(
+    name: &str,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<impl Future<Output = Result<(), Error>>> {
+    let (ended, outcome) = oneshot::channel();
+    thread::Builder::new().name(name.into()).spawn(|| ended.send(work()))?;
+    Ok(async { Ok(outcome.await.map_err(|_| Error::stopped("a network thread failed"))??) })
+}
+
+async fn serve(
+    node: Arc<Node>,
+    outputs: Outputs,
+    mut callers: UnboundedReceiver<Caller>,
+    monitor: Option<Monitor>,
+) -> Result<(), Error> {
+    let Outputs { proposals, mut requests, lists, keepings } = outputs;
     let mut tasks = JoinSet::new();
     if let Some(monitor) = monitor {
         tasks.spawn(health::publish(node.clone(), monitor));

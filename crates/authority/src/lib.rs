@@ -191,6 +191,18 @@ impl Authority {
         Ok(())
     }
 
+    /// Whether a reign may begin before these entries of earlier reigns are applied. Checkpoints change nothing that it
+    /// reads until its own first entry is, so a slow disk can save both in one sync.
+    pub fn may_lead_before(&self, unapplied: &[Command]) -> bool {
+        let is_routine =
+            |it: &state::Change| matches!(it, state::Change::Checkpoint { .. } | state::Change::NoteSaved(_));
+        self.state.lead.has_leased
+            && !self.state.restore.is_from_backup
+            && unapplied
+                .iter()
+                .all(|command| command.decode().is_ok_and(|it| it.changes.iter().all(is_routine)))
+    }
+
     pub fn leading(&mut self, now: BootTime, term: u64) {
         self.following(None);
         self.shelf.begin_reign();

@@ -38,7 +38,7 @@ pub use helpers::{Errands, Haste, Helpers};
 pub use listen_address::listen_address;
 #[cfg(target_os = "linux")]
 pub use owner::as_owner_of;
-pub use reactor::{Callers, Event, Reactor};
+pub use reactor::{Callers, Event, OpenLink, Reactor};
 pub use restraint::Restraint;
 pub use secret::{check_private, create_folder, read_key, rewrite_secret, write_key, write_secret};
 pub use steady::SteadyFile;

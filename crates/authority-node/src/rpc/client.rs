@@ -20,9 +20,9 @@ use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 
 use super::messages::{ProbeAnswer, Request, Response, UNREADABLE, encode};
-use crate::host::Handle;
+use crate::handle::Handle;
 use crate::node::Node;
-use crate::raft_links::Lane;
+use crate::raft_links::{Lane, Links};
 use crate::storage::read_record;
 use crate::types::{Peer, Snapshot, Types, Vote, node_id};
 
@@ -31,8 +31,8 @@ const WINDOW: usize = 32;
 /// Enough for two slow syncs. An entry that had to wait here would miss a third.
 const APPENDS_UNDER_WAY_MAX: usize = 1_024;
 
-pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnswer> {
-    match call(host, peer, Lane::Probe, &Request::Probe).await? {
+pub(crate) async fn probe(links: &Handle<Links>, peer: &Contact) -> io::Result<ProbeAnswer> {
+    match call(links, peer, Lane::Probe, &Request::Probe).await? {
         Response::Probed(mut answer) => {
             answer.roster.number = answer.list_number;
             Ok(*answer)
@@ -43,11 +43,11 @@ pub(crate) async fn probe(host: &Handle, peer: &Contact) -> io::Result<ProbeAnsw
 
 /// A node on release 0.6.0 cannot read the question, and keeps none.
 pub(crate) async fn fetch_kept(
-    host: &Handle,
+    links: &Handle<Links>,
     peer: &Contact,
     so_far: KeptSoFar,
 ) -> io::Result<Vec<pb::KeptRequest>> {
-    match call(host, peer, Lane::Kept, &Request::Kept(so_far)).await {
+    match call(links, peer, Lane::Kept, &Request::Kept(so_far)).await {
         Ok(Response::Kept(all)) => {
             all.into_iter().map(|it| Message::decode(it).map_err(io::Error::other)).collect()
         }
@@ -68,14 +68,14 @@ pub(crate) fn countersignature_in(frame: &[u8], peer: PublicKey) -> Option<pb::C
 
 /// Sends the request now, whenever the future is first polled.
 fn call(
-    host: &Handle,
+    links: &Handle<Links>,
     peer: &Contact,
     lane: Lane,
     request: &Request,
 ) -> impl Future<Output = io::Result<Response>> + use<> {
     let (reply, response) = oneshot::channel();
     let (peer, frame) = (peer.clone(), encode(request));
-    host.run(move |host| host.links.call(&mut host.reactor, peer, lane, &frame, reply));
+    links.run(move |links| links.call(peer, lane, &frame, reply));
     async move {
         let frame = response.await.map_err(|_| io::Error::other("no answer"))?;
         match postcard::from_bytes(&frame).map_err(io::Error::other)? {
@@ -129,7 +129,7 @@ pub(crate) struct Client {
 
 impl Client {
     fn call(&self, lane: Lane, request: &Request) -> impl Future<Output = io::Result<Response>> + use<> {
-        call(&self.node.host, &self.peer, lane, request)
+        call(&self.node.links, &self.peer, lane, request)
     }
 
     fn append(
@@ -151,7 +151,7 @@ impl Client {
     }
 
     async fn ask_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(Lane::Probe, &request).await {
+        match self.call(Lane::Heartbeat, &request).await {
             Ok(Response::Voted(response)) => Ok(response),
             other => Err(unreachable(other.err().unwrap_or_else(unexpected))),
         }
@@ -221,6 +221,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.node.log.check_vote_has_had_its_time().map_err(unreachable::<RPCError<Types>>)?;
         self.ask_vote(Request::PreVote(request)).await
     }
 

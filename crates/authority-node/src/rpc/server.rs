@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::{BoxFuture, ready};
 use futures_util::stream::FuturesOrdered;
@@ -10,6 +11,7 @@ use futures_util::{FutureExt, StreamExt};
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use postern_wire::{BootTime, Message, Network, Statement, Time, pb};
 use tokio::task::{block_in_place, unconstrained};
+use tokio::time::timeout;
 
 use super::messages::{ProbeAnswer, Request, Response, UNREADABLE, encode};
 use crate::node::{Node, Raft, read_metrics};
@@ -21,6 +23,7 @@ use crate::types::{LogId, Snapshot, Types, Vote, node_id};
 
 /// More than a leader has under way, with its requests for signatures.
 const UNANSWERED_MAX: usize = 2_048;
+const HOST_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// Answers keep their order, but no append waits for the one before it to be saved. So one sync saves them all.
 pub(crate) async fn serve(node: Arc<Node>, Caller { link, key, mut frames }: Caller) {
@@ -33,7 +36,7 @@ pub(crate) async fn serve(node: Arc<Node>, Caller { link, key, mut frames }: Cal
             Some(response) = answers.next() => {
                 let response: io::Result<Response> = response;
                 let frame = encode(&response.unwrap_or_else(|error| Response::Unavailable(error.to_string())));
-                node.host.run(move |host| host.reactor.send(link, &frame));
+                node.links.run(move |links| links.reactor.send(link, &frame));
             }
             frame = frames.recv(), if answers.len() < UNANSWERED_MAX => {
                 let Some(frame) = frame else { return };
@@ -58,9 +61,12 @@ impl Session<'_> {
         let request = postcard::from_bytes(frame);
         let response = match request.map_err(|error| io::Error::other(format!("{UNREADABLE}{error}")))? {
             Request::Probe => Response::Probed(Box::new(self.answer_probe().await?)),
-            Request::PreVote(request) => Response::Voted(
-                self.voter_for(request.last_log_id)?.pre_vote(request).await.map_err(io::Error::other)?,
-            ),
+            Request::PreVote(request) => {
+                let answer =
+                    self.voter_for(request.last_log_id)?.pre_vote(request).await.map_err(io::Error::other)?;
+                self.node.log.check_vote_has_had_its_time()?;
+                Response::Voted(answer)
+            }
             Request::Vote(request) => Response::Voted(
                 self.voter_for(request.last_log_id)?.vote(request).await.map_err(io::Error::other)?,
             ),
@@ -113,7 +119,9 @@ impl Session<'_> {
             .node
             .host
             .ask(|host| (host.audience.size(), host.logic.kept_time(BootTime::now()), host.logic.is_new()));
-        let (audience, kept_time, is_new) = known.await?;
+        // A probe that waited for a long command would have the caller end all its links.
+        let (audience, kept_time, is_new) =
+            timeout(HOST_TIME_MAX, known).await.unwrap_or(Ok((0, None, false)))?;
         let (log, roster, standing) = (&self.node.log, self.node.roster(), self.node.standing());
         Ok(ProbeAnswer {
             position: log.position(),

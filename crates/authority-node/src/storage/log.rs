@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use openraft::EntryPayload;
@@ -12,24 +12,31 @@ use postern_authority::Command;
 use tokio::sync::{oneshot, watch};
 
 use super::log_file::{Change, Log, Position};
-use super::log_writer::{Job, LogWriter, Saved};
+use super::log_writer::{Job, LogWriter, SLOW_SYNC, Saved};
 use crate::types::{Entry, LogId, Membership, Types, Vote, entry_bytes};
 
 /// One replication request carries this much, unless a single entry is larger.
 const REQUEST_BYTES_MAX: usize = 1 << 20;
+/// For a candidate to hear of a vote, and to be heard as the leader.
+const VOTE_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct LogStore {
     log: Arc<Mutex<Log>>,
     writer: mpsc::Sender<Job>,
     durable: watch::Receiver<Saved>,
+    /// Changes that are in memory, and go to the disk with the next one. Locked after `log`.
+    passengers: Arc<Mutex<Vec<Change>>>,
+    /// When the last vote was saved.
+    voted_at: watch::Sender<Option<Instant>>,
 }
 
 impl LogStore {
     pub(super) fn start(file: LogWriter) -> io::Result<Self> {
         let (log, (writer, jobs)) = (file.log(), mpsc::channel());
         let (publisher, durable) = watch::channel(Saved::default());
-        let store = Self { log, writer, durable };
+        let store =
+            Self { log, writer, durable, passengers: Arc::default(), voted_at: watch::Sender::default() };
         publisher.send_modify(|saved| saved.position = store.position());
         thread::Builder::new().name("raft-log".into()).spawn(move || file.run(&jobs, &publisher))?;
         Ok(store)
@@ -48,9 +55,16 @@ impl LogStore {
         self.durable.borrow().position
     }
 
-    /// The quickest of the last few, so that one hiccup does not count.
     pub(crate) fn sync_time(&self) -> Duration {
-        self.durable.borrow().times.into_iter().min().unwrap_or_default()
+        self.durable.borrow().sync_time()
+    }
+
+    /// Raft counts its election timeout from before a vote is saved, so a slow sync would end each election with the next.
+    pub(crate) fn check_vote_has_had_its_time(&self) -> io::Result<()> {
+        match *self.voted_at.borrow() {
+            Some(at) if at.elapsed() < VOTE_TIME => Err(io::Error::other("the node has only just voted")),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn spare_bytes(&self) -> u64 {
@@ -91,8 +105,20 @@ impl LogStore {
     }
 
     pub(crate) fn remember(&self, node: u64, position: Position) -> io::Result<()> {
+        let change = Change::Remember { node, position };
         // A failed write also fails the next one, which Raft waits for.
-        self.submit(vec![Change::Remember { node, position }], drop)
+        if self.sync_time() < SLOW_SYNC { self.submit(vec![change], drop) } else { self.send_along(change) }
+    }
+
+    fn send_along(&self, change: Change) -> io::Result<()> {
+        let mut log = self.lock();
+        log.apply(change.clone())?;
+        self.lock_passengers().push(change);
+        Ok(())
+    }
+
+    fn lock_passengers(&self) -> MutexGuard<'_, Vec<Change>> {
+        self.passengers.lock().expect("nothing panics while it holds them")
     }
 
     fn lock(&self) -> MutexGuard<'_, Log> {
@@ -101,14 +127,18 @@ impl LogStore {
 
     fn submit(
         &self,
-        changes: Vec<Change>,
+        mut changes: Vec<Change>,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
         // The lock is held until the job is queued, so that the file's order is memory's.
         let mut log = self.lock();
         changes.iter().try_for_each(|change| log.apply(change.clone()))?;
         let whole = matches!(changes[..], [Change::Purge(_)]).then(|| log.clone());
-        let job = Job { changes, whole, position: log.position(), done: Box::new(done) };
+        let position = (!changes.is_empty()).then(|| log.position());
+        if position.is_some() {
+            changes.splice(..0, self.lock_passengers().drain(..));
+        }
+        let job = Job { changes, whole, position, done: Box::new(done) };
         self.writer.send(job).map_err(|_| writer_ended())
     }
 
@@ -175,7 +205,13 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.save(Change::Vote(*vote)).await
+        // That a saved vote has won is no promise: it rules out no other vote, and no node leads again by it after a start.
+        if self.durable_position().vote.is_some_and(|saved| saved.leader_id == vote.leader_id) {
+            return self.send_along(Change::Vote(*vote));
+        }
+        self.save(Change::Vote(*vote)).await?;
+        self.voted_at.send_replace(Some(Instant::now()));
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

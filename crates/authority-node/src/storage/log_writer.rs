@@ -22,6 +22,8 @@ use crate::error::about;
 const MEDDLING: &str = "removed or replaced while the node was running";
 /// Lets an `rm -r` or a `cp` finish before the files are written again.
 const SETTLE_TIME: Duration = Duration::from_millis(200);
+/// From here, a sync that nobody waits for would hold up one that somebody does.
+pub(super) const SLOW_SYNC: Duration = Duration::from_millis(250);
 const SNAPSHOT_TIME_MAX: Duration = Duration::from_secs(120);
 const SNAPSHOT_POLL: Duration = Duration::from_millis(10);
 
@@ -29,7 +31,8 @@ pub(super) struct Job {
     pub changes: Vec<Change>,
     /// The whole log after these changes, if the file is to be written anew.
     pub whole: Option<Log>,
-    pub position: Position,
+    /// Absent if there are no changes.
+    pub position: Option<Position>,
     pub done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -40,6 +43,13 @@ pub(super) struct Saved {
     pub times: [Duration; 3],
     /// What is left of the reserve.
     pub spare_bytes: u64,
+}
+
+impl Saved {
+    /// The quickest of the last few, so that one hiccup does not count.
+    pub(super) fn sync_time(&self) -> Duration {
+        self.times.into_iter().min().unwrap_or_default()
+    }
 }
 
 pub(super) struct LogWriter {
@@ -84,6 +94,11 @@ impl LogWriter {
         let mut failure = None;
         while let Ok(first) = jobs.recv() {
             let mut batch: Vec<_> = [first].into_iter().chain(jobs.try_iter()).collect();
+            let sync_time = durable.borrow().sync_time();
+            if sync_time >= SLOW_SYNC && is_worth_filling(&batch) {
+                sleep(sync_time / 8);
+                batch.extend(jobs.try_iter());
+            }
             let (began, is_write) = (Instant::now(), batch.iter().any(|job| !job.changes.is_empty()));
             if failure.is_none() {
                 failure = self.save(&mut batch, jobs).map_err(about(self.data.join(LOG).display())).err();
@@ -97,7 +112,7 @@ impl LogWriter {
                 if let Some(failure) = &failure {
                     (job.done)(Err(io::Error::new(failure.kind(), failure.to_string())));
                 } else {
-                    durable.send_modify(|saved| saved.position = job.position);
+                    durable.send_modify(|saved| saved.position = job.position.unwrap_or(saved.position));
                     (job.done)(Ok(()));
                 }
             }
@@ -180,6 +195,13 @@ impl LogWriter {
         }
         Ok(())
     }
+}
+
+/// A leader that serves sends a stream of checkpoints. One that sends this little is opening, step by step, and its next
+/// entry tends to follow within a round trip. That would have to wait for a second sync.
+fn is_worth_filling(batch: &[Job]) -> bool {
+    let appends = batch.iter().filter(|job| job.changes.iter().any(|it| matches!(it, Change::Append(_))));
+    (1..=2).contains(&appends.count())
 }
 
 /// A file that does not end where the last write did has had another writer.

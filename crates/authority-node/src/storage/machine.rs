@@ -15,7 +15,8 @@ use tokio::time::sleep;
 
 use super::damage::Damage;
 use super::snapshot_file::SnapshotFile;
-use crate::host::Handle;
+use crate::handle::Handle;
+use crate::host::Host;
 use crate::types::{LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types, entry_bytes};
 
 /// The host applies about this much between two looks at its sockets.
@@ -24,7 +25,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Machine {
-    host: Handle,
+    host: Handle<Host>,
     snapshots: SnapshotFile,
     applied: Applied,
     /// What it has taken to apply the entries since the last snapshot, in microseconds.
@@ -45,7 +46,7 @@ impl Applied {
 
 impl Machine {
     /// The host's logic has been restored from the current snapshot.
-    pub(crate) fn new(host: Handle, snapshots: SnapshotFile) -> Self {
+    pub(crate) fn new(host: Handle<Host>, snapshots: SnapshotFile) -> Self {
         let applied = Applied(Arc::new(Mutex::new(snapshots.meta().unwrap_or_default())));
         Self { applied, host, snapshots, replay_us: Arc::default(), has_fresh_snapshot: Arc::default() }
     }

@@ -11,6 +11,7 @@ use postern_wire::{Entropy, SigningKey};
 use tempfile::TempDir;
 
 use super::*;
+use crate::handle::Handle;
 use crate::host::Host;
 use crate::types::{Entry, LogId, Peer, Proposal, Term, Types, Vote};
 
@@ -26,9 +27,10 @@ fn start(data: &Path) -> (LogStore, Machine, u64) {
     let (root, mut entropy) = (root(), Entropy::from_seed(1));
     let genesis = Genesis::new(&root, "first", root.public(), Vec::new(), &mut entropy);
     let logic = Authority::new(&genesis, root.public(), entropy).unwrap();
-    let (host, handle, _) =
-        Host::new(Reactor::new(&root, Default::default()).unwrap(), logic, Default::default(), root.clone());
-    std::thread::spawn(|| host.run());
+    let reactor = Reactor::new(&root, Default::default()).unwrap();
+    let ((handle, tasks), (links, _)) = (Handle::new(reactor.waker()), Handle::new(reactor.waker()));
+    let (host, _) = Host::new(reactor, logic, Default::default(), root.clone(), links);
+    std::thread::spawn(move || host.run(&tasks));
     let opened = open(data, root.public()).unwrap();
     (opened.log, Machine::new(handle, opened.snapshots), opened.damage.files())
 }

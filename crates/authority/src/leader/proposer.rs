@@ -108,9 +108,10 @@ impl Proposer {
         counted
     }
 
-    /// If the last proposals were dropped, only a further one can show it.
-    pub(super) fn probe(&mut self, now: BootTime) {
-        if self.in_flight.back().is_some_and(|proposed| now - *proposed >= PROBE_AFTER) {
+    /// If the last proposals were dropped, only a further one can show it. One that a slow disk was busy with would
+    /// hold the next real one up.
+    pub(super) fn probe(&mut self, now: BootTime, sync_time: Duration) {
+        if self.in_flight.back().is_some_and(|proposed| now - *proposed >= PROBE_AFTER + sync_time) {
             self.propose(now, Vec::new());
         }
     }

@@ -203,7 +203,7 @@ impl Reign {
         if self.timekeeping.is_lost() {
             return;
         }
-        self.log.probe(turn.now);
+        self.log.probe(turn.now, turn.nodes.sync_times.values().copied().max().unwrap_or_default());
         self.opening.check_folder(turn, &mut self.log);
         self.admitting().admit(turn);
         if self.opening.is_informed() {
@@ -221,7 +221,7 @@ impl Reign {
         self.opening.advance(turn, &mut self.log, &mut self.timekeeping, may_open);
         if self.opening.is_open() {
             tracing::info!(term = self.term, "the witnesses are heard, and checkpoints begin");
-            self.relays.holders.rank.open_after(turn.state.lead.checkpoint);
+            self.relays.holders.rank.open_after(self.opening.last_checkpoint(turn.state));
             self.admitting().admit(turn);
             turn.wake_at(turn.now);
         } else if self.takes_changes(turn) {

@@ -2,6 +2,7 @@
 
 mod carrying;
 mod dialling;
+mod handing_over;
 mod network;
 mod opening;
 mod sorting;
@@ -17,6 +18,7 @@ use mio::{Events, Poll, Token};
 use postern_wire::limits::UNFINISHED_FRAME_BYTES_MAX;
 use postern_wire::{BootTime, IdMap, LinkId, Node, PublicKey, Service, SigningKey};
 
+pub use self::handing_over::OpenLink;
 pub use self::sorting::Callers;
 use self::sorting::Judge;
 use crate::descriptors::raise_descriptor_limit;

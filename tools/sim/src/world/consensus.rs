@@ -5,6 +5,7 @@
 //! it leads until it hears from its successor.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use postern_authority::{Authority, Command, Genesis, Snapshot};
 use postern_wire::pb;
@@ -33,8 +34,10 @@ pub(crate) struct Consensus {
     pub(crate) genesis: Option<Genesis>,
     pub(crate) leader: Option<HostId>,
     pub(crate) term: u64,
-    /// By node: what each sync takes while its disk is slow. They then follow each other without a pause.
+    /// By node: what each sync takes while its disk is slow.
     pub(crate) slow_syncs: [Option<Micros>; 3],
+    /// By node: the last sync of a slow disk, which may have yet to begin.
+    last_syncs: [Range<Micros>; 3],
     /// Each entry with the term that committed it.
     log: Vec<(u64, Command)>,
     /// The leader's proposals, each with the time at which a follower has it.
@@ -46,6 +49,8 @@ pub(crate) struct Consensus {
     kept: [Vec<pb::KeptRequest>; 3],
     elections: u64,
     election_at: Option<Micros>,
+    /// When the coming election's votes are on most nodes' disks.
+    voted_at: Option<Micros>,
     ticks: u64,
 }
 
@@ -57,6 +62,22 @@ impl Consensus {
     /// Stays the same for as long as no lease can be renewed.
     pub(crate) fn progress(&self) -> (u64, usize) {
         (self.elections, self.log.len())
+    }
+
+    /// When the node has saved what it is given now. All that waits shares one sync.
+    fn save(&mut self, host: HostId, now: Micros) -> Micros {
+        let (Some(sync), last) = (self.slow_syncs[host], &mut self.last_syncs[host]) else { return now };
+        if last.start < now {
+            *last = last.end.max(now)..last.end.max(now) + sync;
+        }
+        last.end
+    }
+
+    /// The same for two of these nodes.
+    fn save_on_most(&mut self, hosts: impl Iterator<Item = HostId>, now: Micros) -> Micros {
+        let mut times = Vec::from_iter(hosts.map(|host| self.save(host, now)));
+        times.sort_unstable();
+        times.get(1).copied().unwrap_or(now)
     }
 
     pub(crate) fn node_died(&mut self, host: HostId) {
@@ -143,9 +164,10 @@ impl World {
             return trace::count("proposals of a deposed leader");
         }
         let follower = self.partners(host).min_by_key(|it| self.consensus.slow_syncs[*it]).unwrap_or(host);
+        let saved_at = self.consensus.save_on_most(self.partners(host).chain([host]), self.net.now);
         let round_trip = self.net.paths.delay(host, follower, &mut self.dice)
             + self.dice.within(0..self.mix.disk_delay)
-            + self.consensus.slow_syncs[follower].map_or(0, |sync| 2 * sync - self.now() % sync)
+            + (saved_at - self.now())
             + self.net.paths.delay(follower, host, &mut self.dice);
         let at = self.now() + round_trip;
         self.consensus.replicating.extend(proposals.into_iter().map(|command| (at, command)));
@@ -174,7 +196,7 @@ impl World {
         self.commit();
         match self.sound_leader() {
             Some(leader) => {
-                self.consensus.election_at = None;
+                (self.consensus.election_at, self.consensus.voted_at) = (None, None);
                 self.fetch_kept_requests(leader);
                 self.partners(leader)
                     .collect::<Vec<_>>()
@@ -184,7 +206,13 @@ impl World {
             None => {
                 let timeout = self.dice.spread(100 * MS..2 * SECOND);
                 if *self.consensus.election_at.get_or_insert(self.net.now + timeout) <= self.net.now {
-                    self.elect();
+                    let (now, voters) = (self.net.now, self.electable().into_iter());
+                    let voted_at =
+                        self.consensus.voted_at.unwrap_or_else(|| self.consensus.save_on_most(voters, now));
+                    self.consensus.voted_at = (voted_at > now).then_some(voted_at);
+                    if voted_at <= now {
+                        self.elect();
+                    }
                 }
             }
         }
@@ -198,9 +226,12 @@ impl World {
     }
 
     /// Any node that reaches another may win, the last leader too.
+    fn electable(&self) -> Vec<HostId> {
+        AUTHORITIES.into_iter().filter(|&host| self.partners(host).next().is_some()).collect()
+    }
+
     pub(crate) fn elect(&mut self) {
-        let able: Vec<_> =
-            AUTHORITIES.into_iter().filter(|&host| self.partners(host).next().is_some()).collect();
+        let able = self.electable();
         let Some(winner) = self.dice.pick(&able) else { return };
         let consensus = &mut self.consensus;
         consensus.term += 1;
@@ -217,7 +248,13 @@ impl World {
         trace::count("election");
         let now = self.hosts[winner].clock.monotonic(self.now());
         self.authority(winner).into_iter().for_each(|logic| logic.following(None));
-        self.catch_up(winner, self.consensus.log.len());
+        let unapplied = &self.consensus.log[self.consensus.members[winner].applied..];
+        let unapplied = Vec::from_iter(unapplied.iter().map(|(_, command)| command.clone()));
+        if self.authority(winner).is_some_and(|logic| logic.may_lead_before(&unapplied)) {
+            trace::count("reign begun ahead of the log");
+        } else {
+            self.catch_up(winner, self.consensus.log.len());
+        }
         self.read_wall_clock(winner, winner);
         self.fetch_kept_requests(winner);
         self.authority(winner).into_iter().for_each(|logic| logic.leading(now, term));
@@ -301,11 +338,13 @@ impl World {
         let kept = self.authority(peer).and_then(|logic| logic.kept_time(peers_now));
         let uptime = std::time::Duration::from_micros(now - self.consensus.members[peer].started);
         let now = self.hosts[host].clock.monotonic(now);
+        let sync_time = std::time::Duration::from_micros(self.consensus.slow_syncs[peer].unwrap_or(0));
         let asked =
             postern_wire::BootTime(now.0.saturating_sub(std::time::Duration::from_micros(there + back)));
         let Some(logic) = self.authority(host) else { return };
         logic.wall_clock(key, reading, asked, now);
         logic.hear_uptime(key, uptime, now);
+        logic.hear_sync_time(key, sync_time);
         kept.into_iter().for_each(|kept| logic.keep_time(kept, asked, now));
     }
 }

@@ -343,7 +343,16 @@ impl Admitting<'_> {
     ) -> Option<()> {
         match kind {
             Kind::Hello(_) | Kind::HandBack(_) | Kind::TimeTold(_) | Kind::Kept(_) => return None,
-            Kind::Renew(renew) => applicant.nonce = Some((Nonce::parse(&renew.nonce).ok()?, turn.now)),
+            Kind::Renew(renew) => {
+                let earlier = applicant.nonce.replace((Nonce::parse(&renew.nonce).ok()?, turn.now));
+                // A relay that left a leader whose log is slow would miss the first checkpoint.
+                if earlier.is_some()
+                    && !self.opening.hearing.is_settled(self.log)
+                    && is_known(turn, &applicant)
+                {
+                    send(turn.net, link, ReplyKind::Logging(pb::Logging {}));
+                }
+            }
             Kind::Confirm(confirm) => applicant.confirm = Some(confirm),
             Kind::Recalled(recalled) => {
                 if let Err(refusal) = self.take_recalled(turn, link, &mut applicant, recalled) {

@@ -58,6 +58,8 @@ pub(super) struct Opening {
     restoring: Restoring,
     /// The last proposal of a step in the time.
     step: Ticket,
+    /// The checkpoint's number that the reign skips to, though the log may have yet to do so.
+    skipped_to: u64,
 }
 
 impl Opening {
@@ -72,11 +74,17 @@ impl Opening {
             hearing: Hearing::default(),
             restoring: Restoring::new(now),
             step: Ticket::default(),
+            skipped_to: 0,
         }
     }
 
     pub(super) fn began(&self) -> BootTime {
         self.began
+    }
+
+    /// Before the reign's first.
+    pub(super) fn last_checkpoint(&self, state: &State) -> u64 {
+        state.lead.checkpoint.max(self.skipped_to)
     }
 
     pub(super) fn is_informed(&self) -> bool {
@@ -223,6 +231,7 @@ impl Opening {
                 timekeeping.call_off_search();
             } else if let Some(clock) = clock {
                 self.set_clock(turn, log, timekeeping, clock);
+                turn.wake_at(turn.now);
             } else if timekeeping.is_unknown() && !was_informed {
                 self.go_on_without_time(turn, log);
             }
@@ -278,8 +287,14 @@ impl Opening {
                 self.hearing.fresh_numbers(turn.state, timekeeping.likeliest_time(turn));
             let checkpoint = if turn.state.restore.is_closed { 0 } else { checkpoint };
             changes.extend(outage(turn, clock.at(turn.now)));
-            changes.push(Change::SkipNumbers { checkpoint, directory });
-            self.hearing.learn(turn, log, changes);
+            let skip = Change::SkipNumbers { checkpoint, directory };
+            self.skipped_to = checkpoint;
+            // After a mere election, the first checkpoint need not wait for a sync of this. It still precedes every number.
+            if changes.is_empty() && turn.state.lead.has_leased && !turn.state.restore.is_closed {
+                log.send_along(skip);
+            } else {
+                self.hearing.learn(turn, log, changes.into_iter().chain([skip]).collect());
+            }
         } else {
             log.propose(turn.now, changes);
         }
