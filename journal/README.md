@@ -72,6 +72,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Orders under a joining that a restore loses](lost-joinings.md)
 - [Retired keys](retired-keys.md)
 - [A zone is down, and then a disk is slow or a relay dies](second-failures.md)
+- [Elections beside slow disks and long commands](elections.md)
+- [Standstills that a promise forces](forced-standstills.md)
 - [Leases that most nodes sign](countersigned-leases.md), and [what each vouches for besides](floors.md)
 - [The root key signs nothing on the leader's word](root-keys-word.md)
 - [One diagnosis](diagnosis.md)
@@ -115,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## The device
 
+- [A lookout for phones that only listen](lookout.md)
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [Consumers: a cursor for each, and a receipt only behind the slowest](gateway-consumers.md)
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)

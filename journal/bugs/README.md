@@ -671,7 +671,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-215 | closed | [a time that was behind let revoked mail go on a new grant](restore-215-old-sender-revives-mail.md) | `a_revocations_time_follows_a_step_only_for_a_sender_that_reads_none`, `a_restore_does_not_lower_the_sum_of_steps` |
 | restore-216 | **open** | [after a power cut, one dead relay stops deliveries until it is written off](restore-216-blackout-waits-for-a-dead-relay.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-217 | **open** | [after a power cut, reports call what was queued before it *unknown*](restore-217-unknown-after-a-power-cut.md) | `a_plain_power_cut_puts_nothing_in_doubt` |
-| restore-218 | **open** | [an election beside slow disks stops deliveries](restore-218-slow-election.md) | `deliveries_go_on_through_an_election_beside_slow_disks` |
+| restore-218 | closed | [an election beside slow disks stops deliveries](restore-218-slow-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-220 | closed | [a passing error at a node's start erases its log](restore-220-passing-error-erases-a-log.md) | [test_passing_error_at_its_start_erases_a_nodes_log](../../regressions/tests/recovery/test_passing_error_at_its_start_erases_a_nodes_log.py) |
 | restore-221 | closed | [`authority list --save` under `sudo` ended the daily backups](restore-221-save-under-sudo.md) | [test_saving_the_nodes_under_sudo_ends_the_daily_backups](../../regressions/tests/recovery/test_saving_the_nodes_under_sudo_ends_the_daily_backups.py) |
 | restore-222 | closed | [the upgrade's only backup needed the root key](restore-222-backup-before-the-rotation.md) | [test_upgrades_only_backup_needs_the_root_key](../../regressions/tests/recovery/test_upgrades_only_backup_needs_the_root_key.py) |
@@ -726,6 +726,8 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-997 | closed | [a leaver whose leaving is held up gets the orders of a member who joins meanwhile](restore-997-held-leaver-gets-a-new-members-orders.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-998 | closed | [relays keep long requests for a key that they know to be revoked](restore-998-relays-keep-a-revoked-keys-requests.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-999 | **open** | [a new edge to a leaver whose leaving is held up is open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) |  |
+| restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
+| restore-1062 | **open** | [a revocation during an election beside a slow disk stops deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |

@@ -7,3 +7,5 @@
 **Tried.** We cut only the answers for partitions. `a_relay_whose_disk_is_behind_stops_fetching_a_mailbox…` then failed: the cut is what tells a phone *busy*, so that it tries another custodian. We took it back. A cut body would have to resume instead.
 
 **Still open.** Nothing shows that this was what the fleet met. A returning relay still runs up to 192 merges at once, though it starts none while its disk is backed up.
+
+[Why it stays](../forced-standstills.md).

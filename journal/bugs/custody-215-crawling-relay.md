@@ -7,3 +7,5 @@
 **Cause,** from [the first account](../second-failures.md), and not traced again. With two relays a zone the slow one is the fourth of six, so the move of its partitions waits for its own syncs.
 
 **Test.** `nor_does_one_whose_every_operation_is_slow` is expected to fail.
+
+[Why it stays](../forced-standstills.md).

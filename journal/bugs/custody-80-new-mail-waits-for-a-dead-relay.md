@@ -27,3 +27,5 @@ So the notes feed only the rule for two restarted survivors, on which no verdict
 To infer the list from the milestone's epoch fails when a zone has two former custodians, or once the former one has written a later milestone.
 
 **Tests.** `test_new_mail_comes_after_a_death_and_a_restart_during_a_move`, and those in `coverage.rs`. `test_new_mail_comes_beside_a_dead_relay_and_one_that_has_lost_data` is expected to fail.
+
+[Why it stays](../forced-standstills.md).

@@ -19,3 +19,5 @@ The blackout only made the clocks differ. A wrong wall clock does the same, and 
 **Tests.** The scene `test_a_rebooted_phone_has_mail_accepted_in_an_outage_after_a_blackout`, `a_rebooted_phone_has_mail_accepted_in_an_outage_whatever_its_wall_clock_says` and `a_rebooted_phone_has_mail_accepted_in_a_long_outage` are expected to fail.
 
 **Review.** The reviewer found those two faults, and undid the fix. Its three tests of what a phone does with such a time went with it. By reading, it put no revoked mail on a new grant, and made no lease fresh.
+
+[Why it stays](../forced-standstills.md).

@@ -9,3 +9,5 @@
 **Why two relays' word does not do here.** All processes on a store date by its saved time, so a correction has to be stored. It would then also judge leases and revocations, for two seized relays. Even for dating alone, their word [breaks P3](truth-790-two-relays-lengthen-a-validity.md).
 
 **Test.** `a_phone_whose_count_is_ahead_has_mail_accepted_in_an_outage` is expected to fail.
+
+[Why it stays](../forced-standstills.md).

@@ -113,6 +113,11 @@ fn the_incident_on_six_relays_makes_no_phone_wait_if_the_cut_relay_has_a_detour(
 }
 
 #[test]
+fn phones_that_only_listen_leave_a_dead_relay_when_mail_comes() {
+    assert_eq!(play_twelve(Scene::ListenersInADeadZone), [""; 0]);
+}
+
+#[test]
 fn a_slow_disk_costs_others_under_a_second_while_third_copies_are_held_back() {
     assert_eq!(play_twelve(Scene::BusySlowMiddleDisk), [""; 0]);
 }
@@ -158,6 +163,11 @@ fn a_slow_relay_holds_nothing_up_after_a_minute_with_a_zone_down() {
     assert_eq!(play_twelve(Scene::SecondSlowRelay), [""; 0]);
 }
 
+#[test]
+fn nor_does_one_of_three_whose_every_operation_is_slow() {
+    assert_eq!(play_twelve(Scene::SecondCrawlingRelayOfThree), [""; 0]);
+}
+
 /// For an open bug. Only a wait or a waste may fail these seeds.
 fn assert_brisk(bug: &str, scene: Scene) {
     let failures = play_twelve(scene);
@@ -178,9 +188,8 @@ fn relays_with_tiny_segments_waste_nothing_of_thin_links() {
 }
 
 #[test]
-#[should_panic(expected = "restore-218")]
-fn deliveries_go_on_through_an_election_beside_slow_disks() {
-    assert_brisk("restore-218", Scene::SlowElection);
+fn deliveries_go_on_through_an_election_beside_a_slow_disk() {
+    assert_eq!(play_twelve(Scene::SlowElection), [""; 0]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod credit;
 mod files;
 mod homing;
 mod link;
+mod lookout;
 mod pulse;
 mod route;
 mod search;
@@ -25,6 +26,7 @@ pub(crate) use approach::call;
 use backlog::Backlog;
 use homing::Homing;
 use link::Link;
+use lookout::Lookout;
 use route::Fault;
 use search::Search;
 
@@ -62,6 +64,7 @@ pub(crate) struct Links {
     backlog: Backlog,
     search: Search,
     homing: Homing,
+    lookout: Lookout,
     /// Why the last relay turned the device away.
     dismissal: Option<Reason>,
     /// Links given up as silent since one last brought anything.
@@ -79,6 +82,7 @@ impl Links {
     pub(crate) fn take(&mut self, parts: &mut Parts, id: LinkId, at: BootTime, input: Input) -> Result<()> {
         let Some(link) = find(&mut self.serving, &mut self.search, id) else {
             match input {
+                _ if self.lookout.owns(id) => self.lookout.take(&input, self.serving.as_deref_mut()),
                 Input::Connected => self.search.take_connected(id, at),
                 _ => self.end(parts, id, Fault::Failed),
             }
@@ -352,6 +356,8 @@ impl Links {
             due = earliest(due, link.pump(parts, collect, budget)?);
         }
         let (wants_another, review_at) = self.review_serving(parts);
+        let listening = self.serving.as_deref_mut().filter(|_| collect && !budget.is_limited());
+        due = earliest(due, self.lookout.pump(parts, net, listening));
         if self.serving.is_some() && !budget.pays_for_rival(0) {
             self.search.keep_only(None);
         }
@@ -496,6 +502,7 @@ impl Links {
         parts.outbox.lose_link();
         let mut links = std::mem::take(self);
         links.serving.iter().for_each(|link| net.close(link.id));
+        links.lookout.end(net);
         links.search.keep_only(None);
         links.search.ended.into_iter().for_each(|id| net.reset(id));
     }

@@ -46,6 +46,11 @@ impl Pulse {
         period.saturating_sub(BEAT_LATENESS / 3)
     }
 
+    /// Pings that are a little rarer pay for the lookout's link. They still have to find a path that has broken.
+    pub(super) fn beside_lookout(period: Duration) -> Duration {
+        if period == Config::default().idle_ping { period * 6 / 5 } else { period }
+    }
+
     /// The silence after which to ping. The period changes with each bundle, which is seldom worth a new order.
     pub(super) fn silence(&self, period: Duration) -> Duration {
         self.beat

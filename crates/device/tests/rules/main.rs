@@ -26,6 +26,7 @@ mod histories;
 mod hubs;
 mod lapses;
 mod large_stores;
+mod lookouts;
 mod lost;
 mod old_leases;
 mod old_phones;

@@ -261,8 +261,13 @@ impl Network for Wires {
         self.expected_keys.push(key);
         let id = LinkId(self.dialled.len() as u64);
         self.dialled.push(address.into());
-        self.held.insert(id, false);
+        self.open.insert(id, Vec::new());
         id
+    }
+
+    fn hold(&mut self, link: LinkId) {
+        self.open.remove(&link);
+        self.held.insert(link, false);
     }
 
     fn release(&mut self, link: LinkId) {

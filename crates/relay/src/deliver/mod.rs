@@ -9,6 +9,8 @@
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
 //!    On a full disk, that may end in a `shortfall`. A delayed device gets `referrals` to custodians that are back.
 //! 5. `receipts` frees what it has acknowledged, and tells the co-custodians. `seconding` learns when one has a file's.
+//!
+//! `lookouts` tells a device that listens elsewhere when its relay has died.
 
 mod beats;
 mod caught_up;
@@ -22,6 +24,7 @@ mod greeting;
 mod leads;
 mod line;
 mod load;
+mod lookouts;
 mod order;
 mod overload;
 mod receipts;
@@ -51,6 +54,7 @@ use self::forgetful::Forgetful;
 use self::leads::Leads;
 use self::line::Line;
 use self::load::Load;
+use self::lookouts::Lookouts;
 use self::overload::Overload;
 use self::reviews::Reviews;
 use self::seconding::Seconding;
@@ -83,6 +87,7 @@ pub(crate) struct Sessions {
     leads: Leads,
     line: Line,
     load: Load,
+    lookouts: Lookouts,
     overload: Overload,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
     receipt_copies: BTreeMap<(RelayId, bool), Vec<pb::Acknowledgement>>,

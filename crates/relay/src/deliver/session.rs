@@ -134,6 +134,7 @@ impl Sessions {
 
     pub(crate) fn remove(&mut self, link: LinkId) {
         self.reviews.forget(link);
+        self.lookouts.forget(link);
         let Some((device, _)) = self.all.remove(&link).and_then(|session| session.served()) else { return };
         self.line.leave(device, link);
         let links = self.by_device.entry(device).or_default();
@@ -275,7 +276,8 @@ impl Delivering<'_> {
                 self.sessions.wake(link);
             }
             (Stage::New, FromDevice::Join(join)) => self.enrol(net, link, join, has_feed)?,
-            (Stage::Redirected | Stage::Enrolling, _) => {}
+            (Stage::New, FromDevice::Lookout(watched)) => self.post_lookout(net, link, &watched)?,
+            (Stage::Redirected | Stage::Enrolling, _) | (_, FromDevice::Lookout(_)) => {}
             (Stage::New, _) | (Stage::Served { .. }, FromDevice::Join(_)) => {
                 return Err(WireError::Malformed("greeting"));
             }

@@ -18,6 +18,7 @@ impl Relay {
         match effect {
             Effect::BundleKept(grant, place) => {
                 self.deliver().stream(grant, place);
+                self.deliver().note_mail_for_lookout(grant);
                 self.wake().bundle_kept(grant, place);
                 self.merges.bundle_kept(self.now);
             }

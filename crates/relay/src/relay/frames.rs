@@ -35,6 +35,8 @@ impl Relay {
             self.feed_reply(net, Message::decode(frame)?)
         } else if let Some(key) = self.uplink.guidance.kept(link) {
             self.request_before_lease(net, link, key, Message::decode(frame)?)
+        } else if self.sessions.is_lookout(link) {
+            self.deliver().keep_lookout(net, link)
         } else if self.carried.owns(link) {
             Carried::take_wish(net, self.view(), link, &frame)
         } else if self.desk.owns(link) {

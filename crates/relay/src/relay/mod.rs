@@ -331,6 +331,7 @@ impl Relay {
         self.sessions.send_secondings(net, &mut self.peers);
         self.deliver().second_receipts(net);
         self.deliver().tick_sessions(net);
+        self.deliver().tick_lookouts(net);
         self.redating.step(&mut self.custody.mail_mut());
         self.follow().tick_feed(net);
         self.wake().tick(net);

@@ -135,6 +135,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
             })
         }
         FromDevice::Ping(_) => FromDevice::Ping(pb::Ping::default()),
+        FromDevice::Lookout(_) => FromDevice::Lookout(vec![7; 32].into()),
         FromDevice::Credit(_) => FromDevice::Credit(count * 16),
         FromDevice::Forgot(_) => FromDevice::Forgot(pb::Forgot { takeover: 1, ..Default::default() }),
         FromDevice::Cancel(_) => FromDevice::Cancel(pb::Cancel {

@@ -56,6 +56,19 @@ pub(super) fn silent_zone(world: &mut World) -> Option<()> {
     end(world, &phones)
 }
 
+/// One zone's phones have only listened for a minute, so nothing of their own shows them its death.
+pub(super) fn listeners_in_a_dead_zone(world: &mut World) -> Option<()> {
+    let phones = begin(world, 3)?;
+    let (zone, rest) = (world.dice.index(ZONES.len()), world.dice.within(60 * SECOND..300 * SECOND));
+    world.run_for(rest).then_some(())?;
+    in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    let (since, senders) = (world.now(), in_zones(world, &phones, |it| it != zone));
+    send_every(world, &senders, 10 * SEND_GAP, 12 * SECOND)?;
+    world.run_for(2 * SECOND).then_some(())?;
+    time_bundles(world, since, &senders, Stage::Delivered, 2_500 * MS)?;
+    end(world, &phones)
+}
+
 pub(super) fn silent_and_stale(world: &mut World) -> Option<()> {
     beside_a_silent_relay(world, 1, |world, relay| cut_from_authority(world, &[relay], 35 * SECOND))
 }
@@ -120,15 +133,19 @@ pub(super) fn second_slow_relay(world: &mut World) -> Option<()> {
     })
 }
 
-pub(super) fn second_crawling_relay(world: &mut World) -> Option<()> {
-    after_a_zone(world, 2, 60 * SECOND, |world, relay| world.relay(relay).disk_delay = Some(3 * SECOND))
+pub(super) fn second_crawling_relay(world: &mut World, relays_a_zone: usize) -> Option<()> {
+    after_a_zone(world, relays_a_zone, 60 * SECOND, |world, relay| {
+        world.relay(relay).disk_delay = Some(3 * SECOND)
+    })
 }
 
 /// The bound is that of a relay that hangs.
 pub(super) fn slow_election(world: &mut World) -> Option<()> {
     let phones = begin(world, 2)?;
-    world.consensus.slow_syncs = [Some(2 * SECOND); 3];
-    send_every(world, &phones, 4 * SEND_GAP, 15 * SECOND)?;
+    let slow = (world.consensus.leader? + 1 + world.dice.index(2)) % ZONES.len();
+    world.consensus.slow_syncs[slow] = Some(2 * SECOND);
+    let lead = world.dice.within(15 * SECOND..17 * SECOND);
+    send_every(world, &phones, 4 * SEND_GAP, lead)?;
     let (zone, since) = (world.hosts[world.consensus.leader?].zone, world.now());
     in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
     send_every(world, &phones, 4 * SEND_GAP, 60 * SECOND)?;

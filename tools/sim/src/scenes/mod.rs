@@ -48,6 +48,8 @@ pub enum Scene {
     SilentHome,
     /// Idle phones begin to send after their zone has died in silence
     SilentZone,
+    /// Phones that only listen get mail after their zone has died in silence
+    ListenersInADeadZone,
     /// Phones reconnect while one relay is silent, and another has no lease
     SilentAndStale,
     /// Phones reconnect after their mailboxes have moved, while one relay is silent
@@ -60,7 +62,9 @@ pub enum Scene {
     SecondSlowRelay,
     /// A zone is down, and each operation of a relay's disk takes 3 s
     SecondCrawlingRelay,
-    /// The authority's syncs take 2 s, and then its leader's zone goes down
+    /// The same with three relays a zone, so that the others are a majority
+    SecondCrawlingRelayOfThree,
+    /// A follower's syncs take 2 s, and then the leader's zone goes down
     SlowElection,
     /// A zone is down, and one of another's three relays dies
     SecondDeadRelay,
@@ -108,10 +112,12 @@ impl Scene {
             Self::SilentAndStale => failover::silent_and_stale(world),
             Self::SilentAndMoved => failover::silent_and_moved(world),
             Self::SilentZone => failover::silent_zone(world),
+            Self::ListenersInADeadZone => failover::listeners_in_a_dead_zone(world),
             Self::SecondRestart => failover::second_restart(world),
             Self::SecondSlowAuthority => failover::second_slow_authority(world),
             Self::SecondSlowRelay => failover::second_slow_relay(world),
-            Self::SecondCrawlingRelay => failover::second_crawling_relay(world),
+            Self::SecondCrawlingRelay => failover::second_crawling_relay(world, 2),
+            Self::SecondCrawlingRelayOfThree => failover::second_crawling_relay(world, 3),
             Self::SlowElection => failover::slow_election(world),
             Self::SecondDeadRelay => failover::second_dead_relay(world),
             Self::SecondDeathAndTheft => failover::second_death_and_theft(world),
