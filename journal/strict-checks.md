@@ -83,12 +83,15 @@ The changes above, and those that the reviews of the same day made, were read by
 
 Two scenes had begun to pass without their trigger once `mission set` asked before it ended edges, since they ignored its exit code. One control showed it. They now give consent.
 
-## Seeds that still fail
+## Seeds that failed afterwards
 
-At `48be8f0d`, three of about 2,500 fresh seeds failed. None is traced.
+At `48be8f0d`, three of about 2,500 fresh seeds failed, and one had failed a little earlier. In each the product kept its promises, and the checker lacked a fact. All four pass with the checker alone changed.
 
-| seed | what the checker says |
-| --- | --- |
-| 112000592 | P2: a relay handed a bundle over 5 s after a restriction was kept, around a paused and then restored authority. It may be a leak |
-| 112000953 | P5: a bundle came ahead of an earlier one that was valid and never accepted |
-| 112001129 | P5: a bundle came unmarked behind a later one |
+| seed | what the checker said | what had happened | now |
+| --- | --- | --- | --- |
+| 112000592 | P2: a bundle was handed over after a restriction was kept | A wiped authority listed no relay, so the simulated operator left its request with nobody. The simulator counted "all of none" as kept | It needs one keeper at least |
+| 112000953 | P5: a bundle came ahead of a valid order | A leaving had stopped the order, and later mail passed it, as the manual says. The sender's store was lost before it was told | An order that was never accepted leaves no gap if a leaving may have stopped it *and* its sender forgot it |
+| 112001129 | P5: a bundle came unmarked behind a later one | It was marked `maybe_late`, which the history did not record | The mark counts, but only where the simulator saw that the sender could not date the bundle |
+| 111006644 | A phone on a budget was delayed for 15 s | It was caught up on each call, and spent the rest on learning one expired bundle's end | A copy's end counts as progress on a budget, once |
+
+The first seed also showed a real gap. The command replaced its saved list of relays with the wiped authority's empty one, so that a revocation in a following outage could be left with nobody. It now keeps the list that it has.

@@ -91,6 +91,10 @@ impl Profile {
 
     /// The profile's own file is never rewritten unasked, since it has the only copy of a key.
     pub(crate) fn note_keepers(&mut self, keepers: Keepers) {
+        // An authority that has just lost its data knows no relay yet, though those in the note still run.
+        if keepers.relays.is_empty() && self.keepers.is_some() {
+            return;
+        }
         if let Some((path, _)) = self.source.as_ref().filter(|_| self.keepers.as_ref() != Some(&keepers)) {
             let note = toml::to_string(&KeepersNote { root: self.root, keepers: keepers.clone() })
                 .expect("TOML can hold it");
@@ -136,5 +140,23 @@ impl Profile {
 
     pub fn key(&self) -> SigningKey {
         SigningKey::from_seed(self.secret_key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use postern_admin::Keeper;
+
+    use super::*;
+
+    #[test]
+    fn an_authority_that_knows_no_relay_does_not_empty_the_list_of_keepers() {
+        let key = SigningKey::from_seed([1; 32]);
+        let mut profile = Profile::new(key.public(), &key, Vec::new());
+        let relay = Keeper { name: "north".into(), address: "north.test:7000".into(), key: key.public() };
+        let known = Keepers { reader: key.public(), relays: vec![relay] };
+        profile.note_keepers(known.clone());
+        profile.note_keepers(Keepers { relays: Vec::new(), ..known.clone() });
+        assert_eq!(profile.keepers, Some(known));
     }
 }

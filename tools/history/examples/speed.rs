@@ -61,6 +61,7 @@ fn write(folder: &Path, file: u64, bundles: u64) -> std::io::Result<()> {
             from,
             digest: id,
             late: false,
+            maybe_late: false,
             urgent: false,
         })?;
     }

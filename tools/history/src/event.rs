@@ -67,6 +67,9 @@ pub enum Event<S = String> {
         /// The application was told that it may be behind a later one.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         late: bool,
+        /// Extra: it was told only that nothing shows whether the bundle is behind a later one.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        maybe_late: bool,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         urgent: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -82,7 +82,7 @@ impl<'a> Recorder<'a> {
                 let id = id.as_ref().map(|id| Id::of(id.as_ref()));
                 self.records.handovers.push(Handover { ends, at: *at, relay, id });
             }
-            Event::Delivered { at, id, device, from, digest, late, urgent, .. } => {
+            Event::Delivered { at, id, device, from, digest, late, maybe_late, urgent, .. } => {
                 self.records.shows_urgency |= urgent;
                 let (ends, id) = (self.ends(from, device), Id::of(id.as_ref()));
                 self.records.deliveries.push(Delivery {
@@ -91,6 +91,7 @@ impl<'a> Recorder<'a> {
                     id,
                     digest: fingerprint(digest.as_ref()),
                     late: *late,
+                    maybe_late: *maybe_late,
                     urgent: *urgent,
                 });
             }

@@ -71,6 +71,7 @@ pub(crate) struct Delivery {
     pub(crate) id: Id,
     pub(crate) digest: u64,
     pub(crate) late: bool,
+    pub(crate) maybe_late: bool,
     pub(crate) urgent: bool,
 }
 

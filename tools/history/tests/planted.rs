@@ -694,6 +694,41 @@ fn otherwise_only_past_the_expiry_of_an_undatable_bundle_or_for_an_order_that_wa
 }
 
 #[test]
+fn an_unanswered_order_leaves_no_gap_only_if_a_leaving_stopped_it_and_its_sender_forgot_it() {
+    let passed = |story: Story| {
+        let order = json!({"id": "x", "mission": "ridge"});
+        story.queued(30.0, "x", FAR).line("ordered", 30.0, order).sent(31.0, "later", FAR).got(42.0, "later")
+    };
+    let forgetful = || Story::new().fault(5.0, "snapshot", "device:a");
+    let forgotten = |story: Story| passed(story).fault(35.0, "rollback", "device:a");
+    forgotten(forgetful().moves("leave", 30.5, "a")).passes();
+    forgotten(forgetful()).breaks(&["P5"]);
+    passed(forgetful().moves("leave", 30.5, "a")).breaks(&["P5", "progress"]);
+}
+
+#[test]
+fn maybe_late_marks_only_a_bundle_that_its_sender_could_not_date() {
+    let story = |is_undatable: bool, maybe_late: bool| {
+        let story = Story::new().fault(3.0, "snapshot", "device:a").queued(4.0, "x", FAR);
+        let story = story.fault(5.0, "snapshot", "device:a");
+        let back_to = |at| json!({"action": "rollback", "target": "device:a", "to": micros(at)});
+        let story = story.line("fault", 6.0, back_to(3.0)).sent(20.0, "y", FAR);
+        let story = story.line("repeated", 20.0, json!({"id": "y", "to": "b"})).got(21.0, "y");
+        let story = story.line("fault", 22.0, back_to(5.0));
+        let story = if is_undatable { story.line("undatable", 23.0, json!({"id": "x"})) } else { story };
+        let x = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "maybe_late": maybe_late});
+        story.line("accepted", 23.0, json!({"id": "x", "to": ["b"]})).handed(24.0, "x").line(
+            "delivered",
+            24.0,
+            x,
+        )
+    };
+    story(true, true).passes();
+    story(true, false).breaks(&["P5"]);
+    story(false, true).breaks(&["P5"]);
+}
+
+#[test]
 fn a_history_with_nothing_to_check_fails() {
     assert!(!check_events(&Story(Vec::new()).grant(0.0, FAR).settled().0, &Options::default()).passed());
 }

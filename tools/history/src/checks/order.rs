@@ -103,8 +103,11 @@ fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Find
             && order.sent.at + if is_known { 0 } else { doubt } < other.sent.at
     };
     for (index, delivery) in edge.deliveries.iter().enumerate().take_while(|(_, it)| it.at < honest_until) {
+        // Where its sender could not date a bundle, the recipient cannot know which of two is the later.
+        let is_marked = delivery.late
+            || delivery.maybe_late && edge.context.timeline.undatable.contains_key(&delivery.id);
         let Some(order) =
-            edge.parcel(delivery.id).filter(|it| !delivery.late && (has_repeats || it.may_be_for_others))
+            edge.parcel(delivery.id).filter(|it| !is_marked && (has_repeats || it.may_be_for_others))
         else {
             continue;
         };
@@ -184,7 +187,12 @@ fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
     // A sender is told that a bundle was too old only once custodians have noted that, and its theft may come first.
     let may_be_too_old =
         edge.context.timeline.undatable.contains_key(&parcel.sent.id) && parcel.sent.expires_at <= at;
-    let may_be_refused = parcel.refused_at != NEVER || may_be_too_old && edge.sender.hostile_since.is_some();
+    // Later mail passes an order that a leaving stops, and a restore can take the order before its sender is told.
+    let is_stopped_and_forgotten =
+        edge.may_be_stopped(parcel, at) && edge.sender.forgot(parcel.sent.at, NEVER);
+    let may_be_refused = parcel.refused_at != NEVER
+        || may_be_too_old && edge.sender.hostile_since.is_some()
+        || is_stopped_and_forgotten;
     (parcel.is_accepted() && !is_placed_later || !may_be_refused) && !edge.may_be_purged(parcel, at)
 }
 

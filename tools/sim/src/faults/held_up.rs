@@ -72,8 +72,9 @@ fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
     let paper = asked.sign(&world.hosts[OPERATOR].key, world.roster.root.public().network());
     let (id, subjects, before) = (paper.id.clone(), order.subjects.clone(), world.consensus.progress());
     let parcels = if asks_nodes { for_nodes(world, &paper) } else { for_relays(&keepers, &paper) };
-    // The simulator's other faults may take any one node, and the relays of any one zone.
-    let needed = if asks_nodes { 2 } else { parcels.len() };
+    // The simulator's other faults may take any one node, and the relays of any one zone. An authority that has
+    // just been restored may list no relay, and then nobody keeps the request.
+    let needed = if asks_nodes { 2 } else { parcels.len().max(1) };
     for at in [world.dice.spread(MS..LEASES_END), LEASES_END] {
         let parcels = parcels.clone();
         world.after(at, move |world| parcels.into_iter().for_each(|it| world.leave_request(it)));

@@ -353,8 +353,8 @@ impl World {
         }
     }
 
-    /// On a budget, sending can use up the calls that would have collected.
-    fn note_sending(&mut self, host: HostId, part: impl Hash) {
+    /// On a budget, sending and learning each copy's end can use up the calls that would have collected.
+    pub(super) fn note_sending(&mut self, host: HostId, part: impl Hash) {
         self.phone(host).into_iter().filter(|it| it.meter.is_some()).for_each(|it| it.intake.add(&part));
     }
 

@@ -167,7 +167,7 @@ impl World {
             let deliveries =
                 self.device(host).map(|device| device.deliveries(id).expect("memory can be read"));
             let accepted = deliveries.into_iter().flatten().filter(|each| each.state.is_in_custody());
-            accepted.for_each(|delivery| self.record_state(delivery));
+            accepted.for_each(|delivery| self.record_state(host, delivery));
         }
     }
 
@@ -237,6 +237,7 @@ impl World {
                     from,
                     digest,
                     late,
+                    maybe_late: bundle.maybe_late,
                     urgent,
                     lane: None,
                 });
@@ -280,7 +281,7 @@ impl World {
                 self.observer.record(Line::CaughtUp { at, device, asked_at });
             }
             Event::Delivery(delivery) => {
-                self.record_state(delivery.clone());
+                self.record_state(host, delivery.clone());
                 self.act(host, |device| device.confirm_outcomes(std::slice::from_ref(&delivery)))
                     .transpose()?;
             }
@@ -306,7 +307,7 @@ impl World {
         Ok(())
     }
 
-    fn record_state(&mut self, Delivery { id, to, state }: Delivery) {
+    fn record_state(&mut self, host: HostId, Delivery { id, to, state }: Delivery) {
         let (at, text) = (unix(self.now()), id.to_string());
         if state == State::Queued || self.observer.states.insert((id, to.clone()), state) == Some(state) {
             return;
@@ -324,6 +325,7 @@ impl World {
             let reason = state.code().into();
             self.observer.record(Line::Refused { at, id: text.clone(), to: vec![to.clone()], reason });
         }
+        self.note_sending(host, (id, &to));
         self.note_end(Answer::End, (id, &to), state == State::Unknown);
         self.note_end(Answer::Return, (id, &to), state == State::InDoubt);
         if state == State::Cancelled {

@@ -34,6 +34,7 @@ impl Phone {
                 from,
                 digest,
                 late: false,
+                maybe_late: false,
                 urgent: false,
                 lane,
             });

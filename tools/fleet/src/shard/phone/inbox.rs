@@ -174,6 +174,7 @@ impl Phone {
             from,
             digest,
             late,
+            maybe_late: false,
             urgent: bundle.urgent,
             lane: None,
         });
