@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The device
 
 - [A lookout for phones that only listen](lookout.md)
+- [The latest value wins, and expired bundles stay on the phone](latest-value.md)
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [Consumers: a cursor for each, and a receipt only behind the slowest](gateway-consumers.md)
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)

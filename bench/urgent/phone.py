@@ -35,6 +35,7 @@ def print_events(device: Device, saved: Path) -> None:
 def main(home: str) -> None:
     device = Device.load(home)
     device.follow()
+    tell(b"started")
     has_ended = threading.Event()
 
     def receive() -> None:

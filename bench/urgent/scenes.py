@@ -4,6 +4,9 @@ file      The same sender's file comes down the link, and must then complete.
 upload    The sender's own link is slow, and its file goes up. That must complete too.
 bundle    Another sender's bundle of 16 MB comes down.
 backlog   Twenty other senders' 10,000 bundles of 1 KB come down.
+expired   The sender comes back on a slow link with one SOS, behind 1,440 positions that have expired on the phone.
+latest    The same, but the positions are valid and replace each other.
+mixed     As `expired`, but a message that is still valid is ahead of the positions.
 """
 
 import argparse
@@ -23,7 +26,9 @@ from pathlib import Path
 
 from postern import Device, Outgoing, State
 
-SCENES = ["file", "upload", "bundle", "backlog"]
+SOS_SCENES = ["expired", "latest", "mixed"]
+SCENES = ["file", "upload", "bundle", "backlog", *SOS_SCENES]
+POSITIONS = 1_440
 ZONES = ["north", "south", "west"]
 # Senders, bundles of each, and their bytes.
 OTHER_MAIL = {"bundle": (1, 1, 16_000_000), "backlog": (20, 500, 1_000)}
@@ -53,8 +58,9 @@ class Phone:
         self.name = name
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self._arrivals: dict[str, Arrival] = defaultdict(Future)
-        caught_up = self.arrival(b"caught up")
+        started, caught_up = self.arrival(b"started"), self.arrival(b"caught up")
         threading.Thread(target=self._listen, daemon=True).start()
+        self.await_started = lambda: started.result(PATIENCE.seconds)
         self.await_caught_up = lambda: caught_up.result(PATIENCE.seconds)
 
     def _listen(self) -> None:
@@ -86,9 +92,34 @@ def written(content: bytes) -> str:
     return str(path)
 
 
+def queue_positions(sender: Device, to: str, scene: str) -> None:
+    if scene == "mixed":
+        sender.send([to], b"leaving camp", timedelta(days=1))
+    valid_for, key = (timedelta(days=1), "position") if scene == "latest" else (timedelta(seconds=5), None)
+    for _ in range(POSITIONS):
+        sender.send([to], os.urandom(50), valid_for, latest=key)
+    time.sleep(10)
+
+
+def play_sos(scene: str, name: str, link: list[str]) -> str:
+    desk = Phone(name, None)
+    desk.await_caught_up()
+    sender, sos = Phone(f"{name}-hq", link), os.urandom(100)
+    sender.await_started()
+    began = time.monotonic()
+    sender.send(desk, sos, urgent=True)
+    came, _ = wait([desk.arrival(sos)], 3 * PATIENCE.seconds)
+    sender.close()
+    desk.close()
+    return f"{scene:8} {came.pop().result()[0] - began:.1f} s" if came else f"{scene:8} THE SOS HAS NOT COME"
+
+
 def prepare(scene: str, name: str) -> None:
     enrol(name).close()
-    enrol(f"{name}-hq", name).close()
+    sender = enrol(f"{name}-hq", name)
+    if scene in SOS_SCENES:
+        queue_positions(sender, name, scene)
+    sender.close()
     senders, count, size = OTHER_MAIL.get(scene, (0, 0, 0))
     for number in range(senders):
         other = enrol(f"{name}-other-{number}", name)
@@ -100,6 +131,8 @@ def prepare(scene: str, name: str) -> None:
 
 def play(scene: str, name: str, options: argparse.Namespace) -> str:
     link = ["--kbit-s", str(options.kbit_s), "--round-trip-ms", str(options.round_trip_ms)]
+    if scene in SOS_SCENES:
+        return play_sos(scene, name, link)
     hq = Phone(f"{name}-hq", link if scene == "upload" else None)
     hq.await_caught_up()
     phone = Phone(name, None if scene == "upload" else link)

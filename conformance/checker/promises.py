@@ -227,7 +227,7 @@ def senders_told(history: History) -> Findings:
     for copy, told in history.words():
         if told["state"] == "delivered":
             yield unless(copy.deliveries, copy, "never came, but its sender was told:", told)
-        elif told["state"] in ("expired", "cancelled"):
+        elif told["state"] in ("expired", "cancelled", "superseded"):
             yield unless(copy.came == NEVER, copy, "came, but its sender was told:", told)
         elif told["state"] in ("withheld", "recipient_replaced", "in_doubt", "no_grant"):
             yield from told_of_a_revocation(history, copy, told)

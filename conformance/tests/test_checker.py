@@ -255,6 +255,7 @@ PLANTED = {
         {"more": [*BACKUP_RESTORED, *EDGE_REVOKED, WITHHELD | {"state": "in_doubt"}]},
     ),
     "withheld in a refusal alone": ("told", {"more": [*EDGE_REVOKED, REFUSED]}),
+    "superseded, and read": ("told", {"more": [event("told", 23, id="1", to="b", state="superseded")]}),
     "not told of the expiry": ("told", {"more": FOLLOWED}),
     "understated report": ("report", reported("1", acknowledged=1, never_handed=2)),
     "expired counted as collected": ("report", reported("13", acknowledged=3, expired=0, never_handed=1)),

@@ -19,6 +19,9 @@ pub struct Draft<'a> {
     pub files: &'a [Attachment],
     /// Its edge goes ahead of others and of all files, and its recipient is told. It passes nothing on its own edge.
     pub urgent: bool,
+    /// Replaces each earlier bundle with this key and the same recipient that has not left the device. Those end as
+    /// [`Superseded`](crate::State::Superseded), and their recipients get no notice.
+    pub latest: Option<&'a str>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,7 +45,7 @@ pub struct Resend<'a> {
 
 impl<'a> Draft<'a> {
     pub fn new(to: Recipients<'a>, payload: &'a [u8], expiry: Expiry) -> Self {
-        Self { to, payload, expiry, idempotency_key: None, files: &[], urgent: false }
+        Self { to, payload, expiry, idempotency_key: None, files: &[], urgent: false, latest: None }
     }
 }
 

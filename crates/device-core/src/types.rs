@@ -180,6 +180,8 @@ pub enum State {
     NotMember,
     /// It is accepted, but nothing permits its edge at present. Relays keep it until it expires, in case that changes.
     Held,
+    /// A later bundle with the same [key](crate::Draft::latest) has replaced it, and no copy of this device has sent it.
+    Superseded,
 }
 
 impl State {

@@ -20,6 +20,7 @@ impl State {
             Self::InDoubt => "in_doubt",
             Self::NotMember => "not_member",
             Self::Held => "held",
+            Self::Superseded => "superseded",
             Self::Cancelled => "cancelled",
         }
     }

@@ -85,7 +85,7 @@ impl Device {
 
     /// Returns once the bundle is on this device's disk. It needs no connection. The arguments are the fields of `Outgoing`:
     /// give `valid_for` or `deadline`, and with `mission` leave `to` empty.
-    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None, attach = [], urgent = false))]
+    #[uniffi::method(default(valid_for = None, idempotency_key = None, mission = None, deadline = None, attach = [], urgent = false, latest = None))]
     #[expect(clippy::too_many_arguments, reason = "other languages name them, and leave most out")]
     pub fn send(
         &self,
@@ -97,8 +97,10 @@ impl Device {
         deadline: Option<u64>,
         attach: Vec<String>,
         urgent: bool,
+        latest: Option<String>,
     ) -> Result<Sent> {
-        let bundle = Outgoing { to, payload, valid_for, idempotency_key, mission, deadline, attach, urgent };
+        let bundle =
+            Outgoing { to, payload, valid_for, idempotency_key, mission, deadline, attach, urgent, latest };
         Ok(self.call(|client| client.send_with_files(bundle.draft()?, &bundle.attach))?.into())
     }
 

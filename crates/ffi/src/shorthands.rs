@@ -24,6 +24,7 @@ impl Device {
             None,
             Vec::new(),
             false,
+            None,
         )
     }
 
@@ -36,7 +37,7 @@ impl Device {
         deadline: u64,
         idempotency_key: Option<String>,
     ) -> Result<Sent> {
-        self.send(to, payload, None, idempotency_key, None, Some(deadline), Vec::new(), false)
+        self.send(to, payload, None, idempotency_key, None, Some(deadline), Vec::new(), false, None)
     }
 
     /// `send` with `mission` and `deadline`.
@@ -57,6 +58,7 @@ impl Device {
             Some(deadline),
             Vec::new(),
             false,
+            None,
         )
     }
 }

@@ -30,6 +30,7 @@ pub enum State {
     Cancelled,
     NotMember,
     Held,
+    Superseded,
 }
 
 #[uniffi::remote(Enum)]
@@ -73,6 +74,9 @@ pub struct Outgoing {
     /// Its edge goes ahead of others and of all files, and its recipient is told. It passes nothing on its own edge.
     #[uniffi(default = false)]
     pub urgent: bool,
+    /// Replaces each earlier bundle with this key and the same recipient that has not left the device.
+    #[uniffi(default = None)]
+    pub latest: Option<String>,
 }
 
 #[uniffi::remote(Record)]
@@ -304,6 +308,7 @@ impl Outgoing {
         Ok(device::Draft {
             idempotency_key: self.idempotency_key.as_deref(),
             urgent: self.urgent,
+            latest: self.latest.as_deref(),
             ..device::Draft::new(to, &self.payload, expiry)
         })
     }

@@ -40,6 +40,9 @@ pub(crate) struct NewBundle {
     expires_at: Option<Whole>,
     /// Hurries all that waits for the recipient from this device.
     urgent: Option<bool>,
+    /// Replaces each earlier bundle with this key and the same recipient that has not left this device.
+    #[schema(pattern = r"\S", max_length = 64)]
+    latest: Option<String>,
     /// From `POST /v1/uploads`.
     #[schema(max_items = 100)]
     pub files: Option<Vec<String>>,
@@ -123,6 +126,7 @@ pub(crate) struct Given {
     mission: Option<String>,
     expiry: Expiry,
     is_urgent: bool,
+    latest: Option<String>,
     idempotency_key: Option<String>,
     pub files: Vec<Attachment>,
 }
@@ -134,6 +138,7 @@ impl Given {
             idempotency_key: self.idempotency_key.as_deref(),
             files: &self.files,
             urgent: self.is_urgent,
+            latest: self.latest.as_deref(),
             ..Draft::new(to, payload, self.expiry)
         }
     }
@@ -152,7 +157,7 @@ impl NewBundle {
             rule["required"] = json!([field]);
             rule
         };
-        let fixed = ["to", "mission", "valid_for_seconds", "expires_at", "urgent", "files"];
+        let fixed = ["to", "mission", "valid_for_seconds", "expires_at", "urgent", "latest", "files"];
         json!([
             { "anyOf": [
                 with("to", "array", &["mission", "ticket"]),
@@ -174,6 +179,7 @@ impl NewBundle {
             valid_for_seconds,
             expires_at,
             urgent,
+            latest,
             files,
         } = self;
         let payload = match (payload_base64, message) {
@@ -189,7 +195,9 @@ impl NewBundle {
                 (names.into_iter().map(|it| it.0).collect(), None)
             }
             (None, Some(Name(mission)), None) => (Vec::new(), Some(mission)),
-            (None, None, Some(_)) if expiry.is_some() || urgent.is_some() || files.is_some() => {
+            (None, None, Some(_))
+                if expiry.is_some() || urgent.is_some() || latest.is_some() || files.is_some() =>
+            {
                 return Err(Problem::bad_input("with `ticket`, give only the content"));
             }
             (None, None, Some(ticket)) => {
@@ -203,7 +211,7 @@ impl NewBundle {
         let (expiry, is_urgent) = (expiry.unwrap_or(Expiry::After(VALIDITY_DEFAULT)), urgent == Some(true));
         Ok(Order {
             payload,
-            terms: Terms::Given(Given { names, mission, expiry, is_urgent, idempotency_key, files }),
+            terms: Terms::Given(Given { names, mission, expiry, is_urgent, latest, idempotency_key, files }),
         })
     }
 }

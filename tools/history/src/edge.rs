@@ -14,9 +14,10 @@ pub(crate) const LEASE: Micros = 10_000_000;
 /// One bundle on this edge. Each time is that of the first such line, or `NEVER`.
 pub(crate) struct Parcel<'a> {
     pub(crate) sent: &'a Sent,
-    /// An order for a late joiner, which a restored backup held without her. Each copy of its sender then
-    /// decides for itself whether she gets it.
-    pub(crate) may_be_for_others: bool,
+    /// Each copy of its sender decides for itself whether it goes. It is an order for a late joiner, which a restored
+    /// backup held without her, or a backup held it and a later value has replaced it.
+    pub(crate) may_be_left_out: bool,
+    pub(crate) replaced_at: Micros,
     pub(crate) repeated_at: Micros,
     pub(crate) accepted_at: Micros,
     pub(crate) refused_at: Micros,
@@ -301,7 +302,8 @@ impl<'a> Parcel<'a> {
             run_of(&context.records.answers, (sent.ends.1, sent.id), |answer| (answer.to, answer.id));
         let mut parcel = Self {
             sent,
-            may_be_for_others: false,
+            may_be_left_out: false,
+            replaced_at: NEVER,
             repeated_at: NEVER,
             accepted_at: NEVER,
             refused_at: NEVER,
@@ -325,6 +327,7 @@ impl<'a> Parcel<'a> {
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
                 Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
                 Word::Repeated => parcel.repeated_at = parcel.repeated_at.min(answer.at),
+                Word::Replaced => parcel.replaced_at = parcel.replaced_at.min(answer.at),
                 Word::Addressed | Word::MetStaleRelay => {}
                 word => parcel.told = Some(word),
             }
@@ -334,8 +337,9 @@ impl<'a> Parcel<'a> {
         }
         let sender = &context.timeline.devices[sent.ends.0 as usize];
         let mut addressed = answers.iter().filter(|it| it.word == Word::Addressed).map(|it| sent.at..it.at);
-        parcel.may_be_for_others =
-            addressed.any(|wait| sender.restores.iter().any(|it| wait.contains(&it.snapshot)));
+        parcel.may_be_left_out = addressed
+            .any(|wait| sender.restores.iter().any(|it| wait.contains(&it.snapshot)))
+            || parcel.replaced_at != NEVER && sender.restored_with(sent.at, NEVER);
         // It says "unknown" where another copy may have sent what has expired.
         let is_over = |at: Micros| sent.expires_at <= at + context.clock_error + context.expiry_margin;
         let ends = answers.iter().filter(|answer| match answer.word {

@@ -195,6 +195,12 @@ pub enum Event<S = String> {
         id: S,
         expires_at: Micros,
     },
+    /// Extra: before the bundle was accepted, its sender queued another with the same key for the latest value.
+    Replaced {
+        at: Micros,
+        id: S,
+        to: S,
+    },
     /// Extra: the recorder has seen that the sender cannot tell when it queued the bundle. The phone rebooted before and
     /// after, with no contact between, or had only slow answers.
     Undatable {
@@ -319,6 +325,7 @@ impl<S> Event<S> {
                 | Self::Searched { .. }
                 | Self::Dated { .. }
                 | Self::Undatable { .. }
+                | Self::Replaced { .. }
                 | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }
                 | Self::SuspendCommitted { .. }

@@ -188,6 +188,7 @@ impl<'a> Recorder<'a> {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
             Event::Dated { id, .. } => self.records.dated.push(Id::of(id.as_ref())),
+            Event::Replaced { at, id, to } => self.answer(*at, id, to, Word::Replaced),
             Event::Undatable { at, id } => {
                 self.records.facts.push((*at, Fact::Undatable(Id::of(id.as_ref()))))
             }
@@ -287,6 +288,7 @@ fn barring(state: &str) -> Option<Word> {
         "withheld" | "recipient_replaced" | "no_grant" => Some(Word::Barred),
         "in_doubt" => Some(Word::Doubted),
         "not_member" => Some(Word::NotMember),
+        "superseded" => Some(Word::Superseded),
         _ => None,
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum Word {
     Barred,
     /// Ended, since it may be from before its edge's revocation.
     Doubted,
+    /// Ended, since a later bundle has replaced it.
+    Superseded,
     /// Not heard, but said by the sender.
     CancelAsked,
     /// Also said by the sender: an order is for this late joiner too.
@@ -40,6 +42,8 @@ pub(crate) enum Word {
     /// For the last time before it was addressed.
     MetStaleRelay,
     Repeated,
+    /// Also said by the sender: a later bundle has its key.
+    Replaced,
     Cancelled,
     /// An order has ended, since one end had left its mission.
     NotMember,

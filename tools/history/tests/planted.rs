@@ -729,6 +729,30 @@ fn maybe_late_marks_only_a_bundle_that_its_sender_could_not_date() {
 }
 
 #[test]
+fn a_superseded_bundle_leaves_no_gap_has_a_successor_and_never_comes() {
+    let superseded = |story: Story| {
+        let refusal = json!({"id": "x", "to": ["b"], "reason": "superseded"});
+        story.line("refused", 12.0, refusal).told(12.0, "x", "superseded")
+    };
+    let queued = || Story::new().queued(10.0, "x", FAR);
+    let replaced =
+        |story: Story| story.sent(11.0, "y", FAR).line("replaced", 11.0, json!({"id": "x", "to": "b"}));
+    superseded(replaced(queued())).got(13.0, "y").passes();
+    superseded(queued().sent(11.0, "y", FAR)).got(13.0, "y").breaks(&["senders"]);
+    superseded(replaced(queued())).got(13.0, "x").got(14.0, "y").breaks(&["senders"]);
+    // Its sender is lost before it has told anything, and a backup sends it.
+    let from_backup = |late: bool| {
+        let story = replaced(queued().fault(10.5, "snapshot", "device:a")).got(20.0, "y");
+        let story =
+            story.fault(21.0, "rollback", "device:a").line("accepted", 22.0, json!({"id": "x", "to": ["b"]}));
+        let x = json!({"id": "x", "device": "b", "from": "a", "digest": "x", "late": late});
+        story.handed(23.0, "x").line("delivered", 23.0, x)
+    };
+    from_backup(true).passes();
+    from_backup(false).breaks(&["P5"]);
+}
+
+#[test]
 fn a_history_with_nothing_to_check_fails() {
     assert!(!check_events(&Story(Vec::new()).grant(0.0, FAR).settled().0, &Options::default()).passed());
 }

@@ -56,6 +56,7 @@ const QUICK: &[&str] = &[
     "sim: repeat answered with the first bundle",
     "sim: replayed call not served",
     "sim: reported as never handed",
+    "sim: sender told that a bundle is superseded",
     "sim: restored",
     "sim: return to a mission",
     "sim: sender told that an order's end has left",

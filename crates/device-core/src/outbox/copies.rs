@@ -7,7 +7,7 @@ use postern_wire::BundleId;
 
 use super::bundles::{forget, save, sent_bundle};
 use super::queue::{awaits_joiners, close_to_joiners};
-use super::{Sender, edges, files, set_aside};
+use super::{Sender, edges, files, latest, set_aside};
 use crate::records::{
     self, Basis, Caveat, CopyId, InLine, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic,
 };
@@ -15,7 +15,11 @@ use crate::{Delivery, Event, Result, State};
 
 /// The bundle counts it already.
 pub(crate) fn add(s: &mut Sender, sent: &SentBundle, id: CopyId, copy: &SentCopy) -> Result<()> {
-    write(s, sent, id, &SentCopy::new("", State::Unknown, Stage::Settled), copy)
+    write(s, sent, id, &SentCopy::new("", State::Unknown, Stage::Settled), copy)?;
+    match copy.stage {
+        Stage::Waiting(_) => latest::replace_earlier(s, sent, id, &copy.name),
+        _ => Ok(()),
+    }
 }
 
 pub(super) fn get(s: &mut Sender, id: CopyId) -> Result<SentCopy> {
@@ -161,7 +165,10 @@ fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy:
     }
     match [before, copy].map(|it| in_line(sent, id, it)) {
         [old, Some(new)] if old.as_ref() != Some(&new) => s.lines.add(s.tx, &new, sent.dates.expires_at)?,
-        [Some(old), None] => s.lines.remove(s.tx, &old)?,
+        [Some(old), None] => {
+            s.lines.remove(s.tx, &old)?;
+            latest::forget(s.tx, sent, id, &copy.name)?;
+        }
         _ => {}
     }
     let subject = |topic| Subject::new(topic, sent, id);
@@ -191,6 +198,7 @@ fn stored_topics(copy: &SentCopy) -> [Option<Topic>; 2] {
         TakeBack::No | TakeBack::Refused(_) | TakeBack::Blocked => None,
     };
     let for_stage = match copy.stage {
+        Stage::GivingUp(_) if copy.is_replaced => Some(Topic::MarkReplaced),
         Stage::GivingUp(_) => Some(Topic::MarkGivenUp),
         Stage::Claimed { .. } if copy.is_open() => Some(Topic::Vouch),
         Stage::Claimed { .. } => Some(Topic::Unanswered),

@@ -28,10 +28,9 @@ pub(super) fn envelope_to_submit(s: &mut Sender, grant: GrantId, seq: u64) -> Re
     let has_expired = envelope.header().expires_at <= s.passed();
     if envelope.wrapped_key().is_none() {
         return Ok(envelope);
-    } else if has_expired && s.tx.config.track_delivery {
-        shrink(s.tx, grant, seq)?;
-        change(s, id, |it| it.caveat = it.caveat.or((it.state == State::Queued).then_some(Caveat::Lapsed)))?;
-    } else if has_expired || !s.directory.lags() && has_left(s.tx, grant, envelope.header().mission)? {
+    } else if has_expired {
+        lapse(s, grant, seq)?;
+    } else if !s.directory.lags() && has_left(s.tx, grant, envelope.header().mission)? {
         // Another copy of this process may have delivered it. The recipient will tell.
         change(s, id, |it| it.state = State::Unknown)?;
     } else if copies::get(s, id)?.is_withdrawn() {
@@ -40,6 +39,20 @@ pub(super) fn envelope_to_submit(s: &mut Sender, grant: GrantId, seq: u64) -> Re
         return Ok(envelope);
     }
     Ok(envelope.shrunk())
+}
+
+/// For a position that has expired before it was accepted.
+pub(super) fn lapse(s: &mut Sender, grant: GrantId, seq: u64) -> Result<()> {
+    let id = s.tx.records.get(&entry_key(grant, seq))?.copy;
+    if copies::get(s, id)?.state != State::Queued {
+        Ok(())
+    } else if s.tx.config.track_delivery {
+        shrink(s.tx, grant, seq)?;
+        change(s, id, |it| it.caveat = it.caveat.or(Some(Caveat::Lapsed)))
+    } else {
+        // Another copy of this process may have delivered it.
+        change(s, id, |it| it.state = State::Unknown)
+    }
 }
 
 /// The next position on the edge is stored, as all before it are.

@@ -6,6 +6,7 @@
 //! 4. [`fate`] learns what became of it, from a receipt or from the custodians.
 //!
 //! Its [`files`] follow it. One that relays never took is [`set_aside`], and the application can [`resend`] it.
+//! A waiting one can be replaced by the [`latest`], and one header stands for many that have [`lapsed`].
 //!
 //! A part's state is private. The steps are functions that borrow the parts through a [`Sender`].
 
@@ -16,6 +17,8 @@ mod custody;
 mod edges;
 mod fate;
 pub(crate) mod files;
+mod lapsed;
+mod latest;
 mod lines;
 mod listing;
 pub(crate) mod old_phones;

@@ -10,7 +10,7 @@ use super::fate::{give_up, has_noted_passing, last_word, was_given_up};
 use super::queue::{
     dated, follows_revocation, is_too_old, may_come_unmarked, may_have_been_too_old, note_turn, sign_in_turn,
 };
-use super::{Sender, set_aside};
+use super::{Sender, latest, set_aside};
 use crate::directory::takes_orders;
 use crate::records::{Basis, CopyId, Edge, InLine, SentBundle, SentCopy, Stage, Waiting};
 use crate::transaction::Transaction;
@@ -20,6 +20,8 @@ const READ_AT_ONCE: usize = 64;
 
 enum Decision {
     Go(GrantId),
+    /// It could go on that edge, but a later bundle has [replaced](latest) it.
+    GiveWay(GrantId),
     Stay(Cause),
     /// It ends while its edge lives on: it expires during a hold or before its recipient joins, or is an order that the edge no longer takes. Its sender
     /// is told at once, since a hold may last for good. But its header stays in line, or the next bundle could arrive ahead
@@ -51,7 +53,12 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
     let waiting = s.edges.address(s.directory, name);
     let is_dated = !matches!(sent.dates.basis, Basis::Undated(..));
     let is_stepped = await_step(s, sent, name);
-    let is_next = is_dated && !is_stepped && !s.lines.has(name) && !s.lines.awaits_members(sent.number);
+    let may_be_replaced = sent.latest.is_some() && !s.edges.has_link();
+    let is_next = is_dated
+        && !is_stepped
+        && !may_be_replaced
+        && !s.lines.has(name)
+        && !s.lines.awaits_members(sent.number);
     if let Some(grant) = waiting.meant_for.filter(|grant| is_next && !s.directory.is_held(*grant))
         && let Some(seq) = place(s, sent, id, true, grant)?
     {
@@ -70,7 +77,11 @@ pub(super) fn place_or_wait(s: &mut Sender, sent: &SentBundle, id: CopyId, name:
     }
     s.lines.note_own(sent.number);
     s.lines.look_if_passable(name);
-    copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)))
+    copies::add(s, sent, id, &SentCopy::new(name, State::Queued, Stage::Waiting(waiting)))?;
+    if sent.latest.is_some() && !is_stepped {
+        s.lines.look_at_copy(name, sent.number);
+    }
+    Ok(())
 }
 
 /// For a new copy. Returns whether its bundle goes in [steps](super::stepping). If not, it waits for no other's steps.
@@ -129,7 +140,7 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
     let passed = s.passed();
     for (name, pass) in s.lines.take_due(passed, s.tx.config.copies_a_step.get()) {
         let mut is_first = s.lines.read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
-        let (mut next, mut passable) = (pass.from, Vec::new());
+        let (mut next, mut passable, mut is_unsent) = (pass.from, Vec::new(), None);
         'line: while let rows @ [.., last] = &s.lines.read(s.tx, &name, next, READ_AT_ONCE)?[..] {
             next = last.number + 1;
             for row in rows {
@@ -139,7 +150,7 @@ pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
                     s.lines.keep(&name, row.number, true, row.parked_until);
                     is_first = false;
                 } else {
-                    match step(s, row, is_first.then_some(&passable))? {
+                    match step(s, row, is_first.then_some(&passable), &mut is_unsent)? {
                         Step::Placed => note_overtaken(s, &mut passable)?,
                         Step::Ended => {}
                         Step::LetsPass if is_first => {
@@ -190,8 +201,14 @@ fn may_pass(s: &mut Sender, passable: &[CopyId], grant: GrantId) -> Result<bool>
     passable.iter().try_fold(true, |so_far, id| Ok(has_noted_passing(s, *id, grant)? && so_far))
 }
 
-/// `ahead` is `None` unless all that is ahead of it in its line lets it pass.
-fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>) -> Result<Step> {
+/// `ahead` is `None` unless all that is ahead of it in its line lets it pass. `is_unsent` keeps the custodians' answer for
+/// the line's other replaced copies.
+fn step(
+    s: &mut Sender,
+    row: &InLine,
+    ahead: Option<&[CopyId]>,
+    is_unsent: &mut Option<bool>,
+) -> Result<Step> {
     let InLine { copy: id, number, .. } = *row;
     // An expiry is signed for good, so it waits for authority time.
     let sent = match dated(s.tx, id.bundle)? {
@@ -217,6 +234,13 @@ fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>) -> Result<Step> 
         {
             return note_placed(s, &sent, id, (grant, seq)).map(|()| Step::Placed);
         }
+        Decision::GiveWay(grant)
+            if let Some(answer) =
+                is_unsent.or_else(|| ahead.and_then(|_| latest::is_line_unsent(s, &sent, id, grant))) =>
+        {
+            *is_unsent = Some(answer);
+            return latest::end(s, (&sent, id), (&waiting, grant), answer).map(|()| Step::Ended);
+        }
         Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| Step::Ended),
         Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
             let has_returned = match s.live_grant_to(&copy.name) {
@@ -230,7 +254,7 @@ fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>) -> Result<Step> 
         }
         Decision::End(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
             change(s, id, |it| it.state = word)?;
-            return step(s, row, ahead);
+            return step(s, row, ahead, is_unsent);
         }
         Decision::Stay(cause) => cause,
         Decision::GiveUp(_) | Decision::End(State::NotMember) if s.lines.has_stale_members => {
@@ -316,9 +340,11 @@ fn decide(
             }
         }
         None if !is_queued => Go(grant),
+        None if copy.is_replaced && !copy.take_back.is_pending() => GiveWay(grant),
         // A copy that this store is taking back gets a fence on that grant.
         None if has_expired || copy.take_back.is_pending() => Go(grant),
         None if waiting.meant_for == Some(grant)
+            && sent.latest.is_none()
             && !may_have_been_too_old(s.tx, sent)
             && !may_have_been_passed(s, sent, edge) =>
         {

@@ -37,6 +37,7 @@ pub(super) fn follow(
         if has_row { remove(s.tx, sent.number, id).map(|()| true) } else { Ok(false) }
     } else if is_done
         || is_with_relays(copy)
+        || copy.is_replaced
         || before.take_back.may_have_blocked()
         || s.directory.is_revoked()
     {

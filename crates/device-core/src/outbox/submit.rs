@@ -16,7 +16,7 @@ use super::custody::{accept_next, accept_unconfirmed, envelope_to_submit, recall
 use super::edges::{Edges, Proof, entry_key, first_number};
 use super::fate::adopt_fence;
 use super::rota::Rota;
-use super::{Sender, copies};
+use super::{Sender, copies, lapsed};
 use crate::records::{Caveat, Sending};
 use crate::scheduler::{Scheduler, Source};
 use crate::timing::backoff;
@@ -239,7 +239,11 @@ impl Submitter {
             lane.is_testing = lane.refusal.is_some() || self.rota.is_turned_away(*grant);
             if !self.has_time && lane.would_fix_a_date(s, *grant)? {
                 continue;
-            } else if let Some(head) = lane.load_head(s, *grant, &mut unproven)? {
+            }
+            if self.has_time && lane.begins_with_lapsed(s, *grant)? {
+                lapsed::pass_over(s, *grant)?;
+            }
+            if let Some(head) = lane.load_head(s, *grant, &mut unproven)? {
                 groups
                     .entry((head.number, head.envelope.wrapped_key().is_some(), head.is_cancellation))
                     .or_default()
@@ -611,6 +615,16 @@ impl Lane {
         self.move_past_sent(sending.accepted);
         Ok(self.next > sending.submitted
             && s.tx.records.find(&entry_key(grant, self.next))?.is_none_or(|entry| entry.lineage.is_some()))
+    }
+
+    /// Whether several positions wait, and the first, which this link has yet to load, has expired.
+    fn begins_with_lapsed(&mut self, s: &mut Sender, grant: GrantId) -> Result<bool> {
+        let Sending { accepted, tip, .. } = *s.edges.get(grant);
+        if self.head.is_some() || !self.sent.is_empty() || tip.seq <= accepted + 1 {
+            return Ok(false);
+        }
+        let first = s.tx.records.get(&entry_key(grant, accepted + 1))?;
+        Ok(sent_bundle(s.tx, first.copy.bundle)?.dates.expires_at <= s.passed())
     }
 
     /// A second word that is not final adds nothing, and would take every budget. Returns whether there were any.

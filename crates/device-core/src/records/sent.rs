@@ -54,6 +54,9 @@ pub(crate) struct SentBundle {
     /// How far the directory had come when it was queued.
     #[serde(deserialize_with = "added_later")]
     pub directory_through: u64,
+    /// The hash of its key for the [latest value](crate::Draft::latest).
+    #[serde(deserialize_with = "added_later")]
+    pub latest: Option<[u8; 16]>,
 }
 
 /// A time that had surely passed when a bundle was queued.
@@ -172,6 +175,9 @@ pub(crate) struct SentCopy {
     /// The edge on which it last got a position, if the device keeps recipients' phones.
     #[serde(deserialize_with = "added_later")]
     pub placed_on: Option<GrantId>,
+    /// A later bundle with its key was queued while it had no position.
+    #[serde(deserialize_with = "added_later")]
+    pub is_replaced: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -288,6 +294,8 @@ pub(crate) enum Topic {
     Unanswered,
     /// To keep a mark that it is given up, before later mail passes it.
     MarkPassed,
+    /// To keep a mark that a later value has replaced it. Only its word waits for that.
+    MarkReplaced,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -392,6 +400,7 @@ impl SentCopy {
             is_unvouchable: false,
             is_overtaken: false,
             placed_on: None,
+            is_replaced: false,
         }
     }
 
@@ -430,13 +439,14 @@ impl TakeBack {
 }
 
 impl Topic {
-    pub(crate) const MARKS: [Self; 6] = [
+    pub(crate) const MARKS: [Self; 7] = [
         Self::MarkJoiners,
         Self::MarkCancelled,
         Self::MarkGivenUp,
         Self::Seek,
         Self::SeekJoiners,
         Self::MarkPassed,
+        Self::MarkReplaced,
     ];
 
     pub(crate) fn is_mark(self) -> bool {

@@ -125,6 +125,8 @@ tables! {
     set_aside = b"/y": super::SetAside;
     /// By bundle and the copy's index: the number and id of the bundle that has been sent in its place.
     resent = b"/Y": (u64, BundleId);
+    /// By the hash of a key for the latest value and a name: the newest copy that waits in that line.
+    latest = b"/l": super::CopyId;
     /// By the key's hash.
     idempotency = b"y": BundleId;
     /// No copy that has a position and may still come expires before this.

@@ -221,6 +221,7 @@ fn convert(s: &mut Sender, lists: &Lists, old: &Bundle, copies: Range<u32>) -> R
         turn: None,
         least_expiry: None,
         directory_through: 0,
+        latest: None,
         number: old.number,
         dates: Dates {
             queued_after: old.queued_after,

@@ -67,7 +67,8 @@ fn read_copies(records: &mut Records, remains: &Remains, sent: &SentBundle) -> R
             records.find_readable(&records::set_aside().number(sent.number).number(index))?.is_some();
         let is_waiting =
             record.state == State::Queued || record.is_open() && record.caveat == Some(Caveat::Lapsed);
-        let is_unsent = was_set_aside || is_waiting && !record.take_back.may_have_blocked();
+        let is_unsent =
+            was_set_aside || is_waiting && !record.is_replaced && !record.take_back.may_have_blocked();
         let resent = records.find_readable(&records::resent().id(&bundle.0).number(index))?;
         copies.push(Copy { index: index as u32, record, is_unsent, resent });
     }

@@ -26,6 +26,7 @@ mod histories;
 mod hubs;
 mod lapses;
 mod large_stores;
+mod latest;
 mod lookouts;
 mod lost;
 mod old_leases;

@@ -92,6 +92,7 @@ fn failure(state: State) -> Option<&'static str> {
             Some("it may have been delivered, or may yet be; cancel it before you send it again")
         }
         State::Cancelled => Some("it was cancelled"),
+        State::Superseded => Some("a later bundle with the same --latest key has replaced it"),
         State::NoGrant => Some("no grant leads to that name"),
         State::InDoubt => Some(
             "it may be from before a revocation, be too old or come out of order, so it is not sent; send it anew with \

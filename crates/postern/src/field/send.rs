@@ -28,8 +28,11 @@ pub(crate) struct Options {
     /// With failover on, a ticket takes its place
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// Replaces each earlier bundle with this key and the same recipient that has not left this device, as for a position
+    #[arg(long, value_name = "KEY")]
+    latest: Option<String>,
     /// In place of --to: what `prepare` has printed for this text, or @FILE for a file that holds it
-    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key", "attach", "urgent"])]
+    #[arg(long, group = "recipients", conflicts_with_all = ["valid_for", "valid_until", "idempotency_key", "attach", "urgent", "latest"])]
     ticket: Option<String>,
 }
 
@@ -41,7 +44,10 @@ fn read_ticket(text: String) -> Result<Ticket> {
     Ok(text.parse()?)
 }
 
-pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: &Context) -> Result<()> {
+pub(crate) fn run(
+    Options { draft, idempotency_key, latest, ticket }: Options,
+    context: &Context,
+) -> Result<()> {
     let ticket = ticket.map(read_ticket).transpose()?;
     let Ready { device, to, mission, payload, paths, valid_for, deadline, urgent, has_earlier } =
         draft.open(context, idempotency_key.is_some())?;
@@ -61,7 +67,7 @@ pub(crate) fn run(Options { draft, idempotency_key, ticket }: Options, context: 
         let plain =
             postern_device::Draft::new(to, payload, deadline.map_or(Expiry::After(valid_for), Expiry::At));
         let _sealing = (!paths.is_empty()).then(|| progress("Sealing", None));
-        let draft = postern_device::Draft { idempotency_key, urgent, ..plain };
+        let draft = postern_device::Draft { idempotency_key, urgent, latest: latest.as_deref(), ..plain };
         let sent = device.send_with_files(draft, &paths);
         if matches!(sent, Err(postern_device::Error::Io(_))) {
             check_files(&paths)?;

@@ -21,6 +21,22 @@ fn an_order_is_acknowledged_and_answered() {
 }
 
 #[test]
+fn only_the_latest_value_leaves_a_phone_that_was_offline() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    desk.list("--home ana recv");
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let offline = format!("--home ana --proxy http://{} --timeout 1s", silent.local_addr().unwrap());
+    for text in ["--latest position at-1", "hello", "--latest position at-2"] {
+        desk.run(&format!("{offline} send --to hq {text}")).exits(3);
+    }
+    desk.json("--home ana send --to hq --latest position at-3");
+    assert_eq!(desk.collect("hq"), ["hello", "at-3"]);
+    let told = desk.list("--home ana recv");
+    assert_eq!(told.iter().filter(|it| it["state"] == "superseded").count(), 2, "{told:?}");
+    assert!(desk.list("--home ana unsent").is_empty());
+}
+
+#[test]
 fn an_urgent_bundle_is_shown_so_in_its_place_also_from_a_ticket() {
     let desk = Desk::with_devices(&["hq", "ana"]);
     desk.json("--home hq send --urgent --to ana Leave");

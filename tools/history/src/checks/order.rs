@@ -90,7 +90,7 @@ fn has_forgotten_turn(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
         .any(|at| edge.recipient.forgot(*at, now))
 }
 
-/// A standby's repeat has no place in any line, nor has an order that a backup has given a late joiner. It still must
+/// A standby's repeat has no place in any line, nor has a bundle that only some copies of its sender send. It still must
 /// not pass for the last word, nor must what a repeat has overtaken.
 fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Finding) {
     let doubt = edge.context.clock_error + super::SENDERS_CLOCK_ERROR;
@@ -99,7 +99,7 @@ fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Find
         let is_repeat = order.is_repeat() || other.is_repeat();
         // One copy of the sender knows which it had first.
         let is_known = is_repeat && edge.sender.remembers(order.sent.at, other.sent.at);
-        (is_repeat || order.may_be_for_others)
+        (is_repeat || order.may_be_left_out)
             && order.sent.at + if is_known { 0 } else { doubt } < other.sent.at
     };
     for (index, delivery) in edge.deliveries.iter().enumerate().take_while(|(_, it)| it.at < honest_until) {
@@ -107,7 +107,7 @@ fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Find
         let is_marked = delivery.late
             || delivery.maybe_late && edge.context.timeline.undatable.contains_key(&delivery.id);
         let Some(order) =
-            edge.parcel(delivery.id).filter(|it| !is_marked && (has_repeats || it.may_be_for_others))
+            edge.parcel(delivery.id).filter(|it| !is_marked && (has_repeats || it.may_be_left_out))
         else {
             continue;
         };
@@ -170,7 +170,7 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
         let precedes = |earlier: &Parcel| {
             // In a backup it may have had no position yet, and ended before it got a second one.
             let given_up = earlier.given_up_at < parcel.delivered_at;
-            let is_in_line = !earlier.may_be_for_others && !earlier.is_repeat() && !parcel.is_repeat();
+            let is_in_line = !earlier.may_be_left_out && !earlier.is_repeat() && !parcel.is_repeat();
             !given_up && is_in_line && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
         };
         parents.push(edge.parcels[..index].iter().rposition(precedes));
@@ -192,6 +192,7 @@ fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
         edge.may_be_stopped(parcel, at) && edge.sender.forgot(parcel.sent.at, NEVER);
     let may_be_refused = parcel.refused_at != NEVER
         || may_be_too_old && edge.sender.hostile_since.is_some()
+        || parcel.replaced_at != NEVER
         || is_stopped_and_forgotten;
     (parcel.is_accepted() && !is_placed_later || !may_be_refused) && !edge.may_be_purged(parcel, at)
 }

@@ -62,6 +62,12 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
         Word::Barred if has_come => Some("was handed over, but its sender was told that it was withheld"),
         Word::Doubted if has_come => Some("was handed over, but its sender gave it up as in doubt"),
         Word::NotMember if has_come => Some("was handed over, but its sender was told that one end had left"),
+        Word::Superseded if has_come || parcel.is_accepted() => {
+            Some("has left its sender, who called it superseded")
+        }
+        Word::Superseded if parcel.replaced_at > by => {
+            Some("was called superseded, but no later bundle had its key")
+        }
         Word::Doubted if is_backups_word_for_dead(edge, parcel, answer.at) => None,
         Word::Barred | Word::Doubted if parcel.accepted_at < answer.at && !is_revoked() => {
             Some("was accepted and nothing was revoked, but its sender was told that it was withheld")

@@ -10,6 +10,7 @@ mod forgeries;
 mod held_up;
 mod hindrances;
 mod keys;
+mod latest;
 mod links;
 mod missions;
 mod permissions;
@@ -89,6 +90,8 @@ pub(crate) const ALL: &[Fault] = &[
     Fault("phone syncs on byte budgets", phones::meter),
     Fault("send repeated under its key", keys::repeat_send),
     Fault("unsent mail sent again", resending::expire_and_resend),
+    Fault("values replace each other", latest::report_values),
+    Fault("many bundles expire on a phone", latest::let_many_expire),
     Fault("standby takes over", standby::take_over),
     Fault("bundle cancelled", cancelling::cancel),
     Fault("earlier bundle or order cancelled", cancelling::cancel_any),

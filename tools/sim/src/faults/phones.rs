@@ -96,6 +96,20 @@ pub(super) fn restore(world: &mut World) -> bool {
     true
 }
 
+/// Takes a backup after the first delay, and restores it or any other after the second.
+pub(super) fn restore_between(world: &mut World, host: HostId, taken: Micros, put_back: Micros) {
+    strike_after(world, taken, move |world| {
+        if world.is_running(host) && world.phone(host).is_some_and(|phone| phone.joined) {
+            back_up(world, host);
+        }
+    });
+    strike_after(world, put_back, move |world| {
+        if roll_back_to_any(world, host) {
+            undo_later(world, move |world| world.start(host));
+        }
+    });
+}
+
 /// The store loses a stretch of its records, or all. The history has that as a restore from before the phone had any mail.
 pub(super) fn damage_store(world: &mut World) -> bool {
     let Some(host) = world.dice.pick(&world.phones()) else { return false };
@@ -123,7 +137,9 @@ pub(super) fn damage_store(world: &mut World) -> bool {
     let Some(unsent) = world.unsent(host).filter(|_| !lost.contains(&b'B')) else { return true };
     for queued in outbox.iter().filter(|it| it.state == State::Queued) {
         let (id, to) = (queued.sent.id, &queued.to);
-        if !world.cancellations.was_asked(id) && !unsent.iter().any(|it| (it.id, &it.to) == (id, to)) {
+        let is_unwanted =
+            world.cancellations.was_asked(id) || world.observer.replaced.contains(&(id, to.clone()));
+        if !is_unwanted && !unsent.iter().any(|it| (it.id, &it.to) == (id, to)) {
             world.fail("rescue", format!("{id} for {to} could be read, and is not kept"));
         }
     }

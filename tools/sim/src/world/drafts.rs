@@ -7,7 +7,7 @@ use postern_history::{Event, URGENT_LANE};
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
 use postern_wire::{BootTime, BundleId, Hash, Time};
 
-use crate::clock::{MS, Micros};
+use crate::clock::{MS, Micros, unix};
 use crate::trace;
 use crate::world::World;
 use crate::world::files::attach;
@@ -26,6 +26,7 @@ pub(crate) struct Draft {
     pub(crate) term: Term,
     pub(crate) key: Option<String>,
     pub(crate) urgent: bool,
+    pub(crate) latest: Option<&'static str>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -65,6 +66,7 @@ impl Draft {
                 idempotency_key: self.key.as_deref(),
                 files,
                 urgent: self.urgent,
+                latest: self.latest,
                 ..plain
             },
         )
@@ -80,7 +82,7 @@ impl World {
         let mut payload = [MARKER, &self.dice.bytes::<8>()].concat();
         let urgent = u16::from(payload[MARKER.len()]) < self.urgent_share;
         payload.resize(payload.len() + bytes as usize, b'.');
-        Draft { audience, payload, term: Term::For(validity), key: None, urgent }
+        Draft { audience, payload, term: Term::For(validity), key: None, urgent, latest: None }
     }
 
     pub(crate) fn named(&self, phones: &[HostId]) -> Audience {
@@ -141,6 +143,7 @@ impl World {
                 if draft.audience == Audience::Mission {
                     self.note_order(host, sent.id, line);
                 }
+                draft.latest.into_iter().for_each(|key| self.note_value(host, key, sent.id));
                 return Some(sent);
             }
             // It has not heard of any member yet.
@@ -148,6 +151,21 @@ impl World {
             Err(error) => self.fail("device", format!("{} cannot send: {error}", self.name(host))),
         }
         None
+    }
+
+    /// Records which copies a new value may replace. An order can get copies for anyone.
+    fn note_value(&mut self, host: HostId, key: &'static str, id: BundleId) {
+        let earlier = self.observer.values.entry((host, key)).or_default().clone();
+        let everyone = Vec::from_iter(self.phones().into_iter().map(|it| self.name(it)));
+        let names = if self.is_order(id) { everyone } else { self.recipients(host, id) };
+        for (old, to) in earlier.into_iter().flat_map(|old| names.iter().map(move |to| (old, to.clone()))) {
+            // A backup knows of no acceptance since it was taken.
+            let may_wait = self.was_restored(host) || !self.observer.accepted.contains(&(old, to.clone()));
+            if may_wait && self.observer.replaced.insert((old, to.clone())) {
+                self.observer.record(Event::Replaced { at: unix(self.now()), id: old.to_string(), to });
+            }
+        }
+        self.observer.values.entry((host, key)).or_default().push(id);
     }
 
     pub(super) fn record_sent(

@@ -41,6 +41,9 @@ pub(crate) struct Observer {
     pub(crate) senders: IdMap<BundleId, HostId>,
     /// What each bundle for names was made from.
     pub(crate) drafts: IdMap<BundleId, super::drafts::Draft>,
+    /// By sender and key, the bundles that a later value can replace, and the copies that one may have.
+    pub(crate) values: IdMap<(HostId, &'static str), Vec<BundleId>>,
+    pub(crate) replaced: IdSet<(BundleId, String)>,
     /// The bundles that a device has submitted with their keys.
     pub(crate) offered_whole: IdSet<BundleId>,
     pub(crate) accepted: IdSet<(BundleId, String)>,
@@ -249,7 +252,8 @@ impl World {
                                 observer.offered_whole.insert(header.bundle());
                             }
                             observer.submitted_places.insert(place);
-                            observer.submitted_places.extend(passed_over(&header));
+                            let unsent = passed_over(&header, &observer.submitted_places);
+                            observer.submitted_places.extend(unsent);
                             if *observer.lineages.entry(place).or_insert(header.lineage()) != header.lineage()
                             {
                                 observer
@@ -517,8 +521,13 @@ fn keeps(disk: &MemoryDisk, wanted: &[u8]) -> bool {
     }
 }
 
-/// Bundles that expired before their recipient had joined get only a number. The edge's first header stands for them.
-fn passed_over(header: &Header) -> impl Iterator<Item = (GrantId, u64, u64)> {
-    let end = if header.place.parent == PASSED_OVER_RUN { header.place.first } else { 1 };
-    (1..end).map(|seq| (header.grant, PASSED_OVER_RUN, seq))
+/// Bundles that expired on the phone may get only a number. A later header stands for them, once its horizon has passed.
+fn passed_over(header: &Header, submitted: &BTreeSet<(GrantId, u64, u64)>) -> Vec<(GrantId, u64, u64)> {
+    let Header { grant, place, .. } = *header;
+    let has_predecessor = place.predecessor().is_none_or(|(run, seq)| submitted.contains(&(grant, run, seq)));
+    let on_edge = || submitted.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX));
+    let known =
+        on_edge().filter(|it| [place.run, place.parent].contains(&it.1) && it.2 < place.seq).map(|it| it.2);
+    let first = if has_predecessor { place.seq } else { known.max().unwrap_or(0) + 1 };
+    (first..place.seq).map(|seq| (grant, PASSED_OVER_RUN ^ place.run, seq)).collect()
 }

@@ -331,6 +331,9 @@ impl World {
         if state == State::Cancelled {
             trace::count("sender told that a bundle is cancelled");
         }
+        if state == State::Superseded {
+            trace::count("sender told that a bundle is superseded");
+        }
         if state == State::Unopenable {
             self.fail("device", format!("the sound bundle {id} for {to} ended as {state:?}"));
         }

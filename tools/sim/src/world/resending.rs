@@ -31,7 +31,7 @@ impl World {
 
     fn resend(&mut self, host: HostId, id: BundleId) {
         let Some(first) = self.observer.drafts.get(&id) else { return };
-        let draft = Draft { term: Term::For(LONG), key: None, ..first.clone() };
+        let draft = Draft { term: Term::For(LONG), key: None, latest: None, ..first.clone() };
         let (expiry, despite_revocation) =
             (Some(Expiry::After(Duration::from_micros(LONG))), self.dice.percent(30));
         let terms = Resend { to: &[], expiry, despite_revocation };

@@ -129,6 +129,10 @@ impl Edges {
         (self.runs.era, self.runs.has_link, self.runs.salt) = (self.runs.era + 1, true, salt);
     }
 
+    pub(crate) fn has_link(&self) -> bool {
+        self.runs.has_link
+    }
+
     pub(crate) fn lose_link(&mut self) {
         self.runs.era += u64::from(std::mem::take(&mut self.runs.has_link));
     }

@@ -68,7 +68,7 @@ impl Topic {
 
     /// A bundle or a cancellation waits for it, and not just a word.
     fn is_urgent(self) -> bool {
-        self.is_mark() || self == Self::TakeBack
+        self.is_mark() && self != Self::MarkReplaced || self == Self::TakeBack
     }
 }
 

@@ -124,7 +124,7 @@ pub(super) fn take_answer(
             s.questions.note_answer(subject, is_kept);
             s.lines.look_at_copy(&copy.name, number);
         }
-        (Topic::MarkGivenUp, Stage::GivingUp(word)) => {
+        (Topic::MarkGivenUp | Topic::MarkReplaced, Stage::GivingUp(word)) => {
             let word = if is_kept { word } else { State::Unknown };
             settle(s, id, |state| if state == State::Queued { word } else { state })?
         }

@@ -32,7 +32,7 @@ use crate::records::{Stage, Topic};
 /// Ends the copies that only wait for an answer, of the bundles that had expired by then.
 pub(super) fn stop_asking(s: &mut Sender, expired_by: Time) -> Result<()> {
     use Topic::*;
-    let topics = [MarkJoiners, MarkCancelled, MarkGivenUp, Vouch, Unanswered];
+    let topics = [MarkJoiners, MarkCancelled, MarkGivenUp, MarkReplaced, Vouch, Unanswered];
     for subject in Vec::from_iter(topics.into_iter().flat_map(|topic| s.questions.of(topic))) {
         match copies::find(s, subject.copy)?.filter(|_| s.questions.is_open(subject)) {
             Some(_) if sent_bundle(s.tx, subject.copy.bundle)?.dates.expires_at > expired_by => {}

@@ -93,7 +93,7 @@ impl Questions {
     }
 
     /// Raises the question, unless its answer for this grant is known.
-    pub(super) fn answer_for(&mut self, subject: Subject, grant: GrantId, takes_back: bool) -> Option<bool> {
+    pub(crate) fn answer_for(&mut self, subject: Subject, grant: GrantId, takes_back: bool) -> Option<bool> {
         if self.memos.get(&subject).is_none_or(|memo| memo.grant != grant) {
             self.close(subject);
             self.raise(subject);
@@ -117,7 +117,7 @@ impl Questions {
     }
 
     /// Whether the custodians know of positions on the edge that this store has not given, if they have said.
-    pub(super) fn shows_other_copy(&self, subject: Subject) -> Option<bool> {
+    pub(crate) fn shows_other_copy(&self, subject: Subject) -> Option<bool> {
         self.memos.get(&subject)?.shows_other_copy
     }
 

@@ -95,9 +95,13 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
     if let Some(earliest) = earliest_date(s.tx, &sent).filter(|_| !take_back) {
         asked.expired_and_queued_after = Some(earliest.0);
     }
-    if matches!(sent.dates.basis, records::Basis::Undated(..)) {
-        // That expiry is a guess, and custodians say nothing of a bundle that could yet be released.
+    let is_for_line = copy.is_replaced && !take_back && !s.directory.has_ended(grant);
+    if is_for_line || matches!(sent.dates.basis, records::Basis::Undated(..)) {
+        // Its own expiry is a guess or beside the point, and custodians say nothing of what could yet be released.
         asked.expires_at = asked.expires_at.min(s.passed().before(RECENT).0);
+    }
+    if is_for_line {
+        (asked.seq, asked.has_one_number) = (s.edges.get(grant).tip.seq + 1, true);
     }
     if let Some(position) = former {
         ((asked.run, asked.seq), asked.has_one_number) = (position, !copy.is_inherited);

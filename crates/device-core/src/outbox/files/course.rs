@@ -117,7 +117,7 @@ pub(super) fn word_for_missed(bundle: State) -> Option<FileState> {
         State::Withheld | State::RecipientReplaced => Some(FileState::Withheld),
         State::Cancelled => Some(FileState::Cancelled),
         State::NotMember => Some(FileState::NotMember),
-        State::Unopenable | State::NoGrant | State::InDoubt => Some(FileState::Unsent),
+        State::Unopenable | State::NoGrant | State::InDoubt | State::Superseded => Some(FileState::Unsent),
         State::Queued | State::Accepted | State::Held | State::Delivered | State::Unknown => None,
     }
 }

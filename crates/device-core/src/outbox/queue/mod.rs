@@ -45,7 +45,7 @@ const NO_REPEATS_FOR_SOME: Error =
 
 pub(crate) fn queue(
     s: &mut Sender,
-    Draft { to, payload, expiry, idempotency_key: key, files, urgent }: Draft,
+    Draft { to, payload, expiry, idempotency_key: key, files, urgent, latest }: Draft,
 ) -> Result<Sent> {
     let (valid_for, deadline, basis) = match expiry {
         Expiry::After(valid_for) => (valid_for, None, Basis::Validity),
@@ -55,6 +55,7 @@ pub(crate) fn queue(
         }
     };
     key.map_or(Ok(()), keys::check)?;
+    let latest = latest.map(|key| super::latest::blind(s.tx, key)).transpose()?;
     if key.is_some() && matches!(to, Recipients::Members(..)) {
         return Err(NO_REPEATS_FOR_SOME);
     }
@@ -96,6 +97,10 @@ pub(crate) fn queue(
     }
     if deadline.is_some() && sent.intent.is_some() {
         sent.deadline = deadline;
+        save(s.tx, &sent)?;
+    }
+    if latest.is_some() {
+        sent.latest = latest;
         save(s.tx, &sent)?;
     }
     if mission.is_some() {
@@ -196,6 +201,7 @@ fn store(
         files: 0,
         lists_files: false,
         is_urgent,
+        latest: None,
     };
     s.tx.records.file_under(sent.id(), sent.number)?;
     save(s.tx, &sent)?;
