@@ -264,6 +264,8 @@ The tests are the bug's scenes, or else those that its file names.
 | file-910 | closed | [an order came after a leaving and a return, but its sender had dropped the file](file-910-given-up-orders-file-is-dropped.md) | [test_returned_order_waits_for_a_dropped_file](../../regressions/tests/files/test_returned_order_waits_for_a_dropped_file.py) |
 | file-960 | **open** | [after the relays have restarted, a file that is too large for a gateway stays *queued*, and then ends as `declined`](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
 | file-981 | closed | [a declined file stayed accepted after a restore](file-981-declined-file-stays-accepted.md) |  |
+| file-1200 | **open** | [a file is called damaged after relays refused it for a leaving](file-1200-damaged-after-a-refusal-for-a-leaving.md) |  |
+| file-1201 | **open** | [a cancelled file stays accepted after its recipient's restore](file-1201-cancelled-file-stays-accepted.md) |  |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
 | http-3 | closed | [a large upload's refusal was lost, and the APIs kept an expired certificate](http-3-lost-refusal-and-old-certificate.md) | [test_gateway_and_admin_api_keep_an_expired_certificate](../../regressions/tests/devices/test_gateway_and_admin_api_keep_an_expired_certificate.py), [test_refusal_of_a_large_upload_is_lost](../../regressions/tests/devices/test_refusal_of_a_large_upload_is_lost.py) |
@@ -582,6 +584,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-921 | closed | [sudo breaks the folder](phone-921-sudo-breaks-the-folder.md) | [test_sending_a_file_under_sudo_breaks_the_device](../../regressions/tests/devices/test_sending_a_file_under_sudo_breaks_the_device.py) |
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
 | phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
+| phone-1202 | **open** | [expired bundles behind a valid one each send a header](phone-1202-expired-behind-a-valid-bundle.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
