@@ -162,6 +162,10 @@ impl Uplink {
         self.is_reserved = is_reserved && !self.has_budget();
     }
 
+    pub(crate) fn is_reserved(&self) -> bool {
+        self.is_reserved
+    }
+
     pub(crate) fn ping(&mut self) {
         self.ping_with(self.sent_bytes);
     }

@@ -215,6 +215,7 @@ fn an_attachment_lasts_while_its_process_does() {
         idempotency_key: None,
         files: &files,
         urgent: false,
+        latest: None,
     };
     other.send(draft).unwrap();
 }

@@ -166,7 +166,7 @@ impl Asker {
                 self.forget(subject);
                 continue;
             } else if self.flights.len() + asked.len() >= IN_FLIGHT + self.earned
-                || only_urgent && !topic.is_urgent()
+                || (only_urgent || uplink.is_reserved()) && !topic.is_urgent()
                 || !uplink.scheduler.admits(Source::Questions, topic.exchange_bytes())
             {
                 break;
