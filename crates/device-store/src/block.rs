@@ -92,6 +92,28 @@ impl Block {
         Ok(block)
     }
 
+    /// Whether a row's range has the key, and if so whether the row has a record for it. It costs less than unpacking.
+    pub(super) fn row_has(row: &[u8], key: &[u8]) -> Result<Option<bool>> {
+        let (Whole(start), mut unread) = postcard::take_from_bytes(row).map_err(Error::damaged)?;
+        if key < start {
+            return Ok(None);
+        }
+        // The record before is below the key, and has this much of it.
+        let mut matched = shared_bytes(start, key);
+        while !unread.is_empty() {
+            let packed: Packed;
+            (packed, unread) = postcard::take_from_bytes(unread).map_err(Error::damaged)?;
+            if packed.shared <= matched {
+                let (rest, wanted) = (packed.rest.0, &key[packed.shared..]);
+                if rest >= wanted {
+                    return Ok(Some(rest == wanted));
+                }
+                matched = packed.shared + shared_bytes(rest, wanted);
+            }
+        }
+        Ok(Some(false))
+    }
+
     pub(super) fn covers(&self, key: &[u8]) -> bool {
         (&self.keys.start[..]..&self.keys.end[..]).contains(&key)
     }
@@ -240,7 +262,16 @@ fn a_search_agrees_with_the_order_of_whole_keys_in_any_range() {
         let (mut block, held) =
             (Block::new(keys[first][..].into()..keys[last][..].into(), 0), &keys[first..last]);
         held.iter().rev().for_each(|key| _ = block.put((key, None)));
+        let mut row = Vec::new();
+        let some = held.iter().skip(last % 2).step_by(2);
+        let keep = |_: &[u8], packed: &[u8]| {
+            row.extend(packed);
+            Ok(())
+        };
+        pack(&keys[first][..]..&keys[last][..], some.clone().map(|key| (&key[..], None)), keep).unwrap();
         for key in &keys {
+            let has = (*key >= keys[first]).then(|| some.clone().any(|it| it == key));
+            assert_eq!(Block::row_has(&row, key), Ok(has));
             assert!(block.records_from(key).map(|(key, _)| key).eq(held.iter().filter(|it| *it >= key)));
         }
     }

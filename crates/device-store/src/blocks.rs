@@ -6,7 +6,7 @@
 //!
 //! Writes change the blocks in memory, until they are [saved](Blocks::save).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
@@ -23,6 +23,7 @@ pub(super) const BLOCKS_END: &[u8] = b"\x03";
 pub(super) const KEYS_END: &[u8] = b"\xff";
 /// Of those that are only read.
 const KEPT_MAX: usize = 2_048;
+const GLANCES_KEPT: usize = 8;
 /// A range with less takes in the next block, so that deleting leaves no empty ones.
 const HELD_BYTES_MIN: usize = STORED_BYTES_MAX / 4;
 /// The room that listing one of an earlier release's rows is given, and how many one transaction lists.
@@ -36,6 +37,8 @@ pub(super) struct Blocks {
     /// By a key's first byte, the block in which the last such key was. Most are near the one before.
     hints: Vec<usize>,
     read_since_trim: usize,
+    /// The last rows that were searched and not kept.
+    glanced_at: VecDeque<KeyBytes>,
     /// The own rows of values that have been replaced or deleted.
     orphans: BTreeSet<KeyBytes>,
     changed: usize,
@@ -46,28 +49,52 @@ pub(super) struct Blocks {
 impl Blocks {
     pub(super) fn get(&mut self, table: &Table, key: &[u8]) -> Result<Option<Bytes>> {
         let index = self.find(table, key)?;
+        self.get_from(table, index, key)
+    }
+
+    fn get_from(&self, table: &Table, index: usize, key: &[u8]) -> Result<Option<Bytes>> {
         let record = self.all[index].records_from(key).next().filter(|(own, _)| *own == key);
         record.map(|record| value_of(table, record)).transpose()
     }
 
-    /// Shows the values in `from..to`, in order, for as long as `take` returns true.
+    /// For a key that is most likely new, among more blocks than can be kept. A block is kept only once it is asked for twice.
+    pub(super) fn get_unlikely(&mut self, table: &Table, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(index) = self.find_kept(key) {
+            return self.get_from(table, index, key);
+        }
+        let mut found = None;
+        table.scan(&after(&row_key(key)), BLOCKS_END, |row_key, row| {
+            found = Some((KeyBytes::from(row_key), Block::row_has(&row, key)));
+            false
+        })?;
+        match found {
+            Some((row_key, Ok(Some(false)))) if !self.glanced_at.contains(&row_key) => {
+                self.glanced_at.truncate(GLANCES_KEPT - 1);
+                self.glanced_at.push_front(row_key);
+                Ok(None)
+            }
+            _ => self.get(table, key),
+        }
+    }
+
+    /// Shows the values in `from..to`, in order, for as long as `take` returns true. Returns whether it always has.
     pub(super) fn scan(
         &mut self,
         table: &Table,
         from: &[u8],
         to: &[u8],
         mut take: impl FnMut(Bytes) -> bool,
-    ) -> Result<()> {
-        let mut next = Some(self.find(table, from)?);
+    ) -> Result<bool> {
+        let mut next = (from < to).then(|| self.find(table, from)).transpose()?;
         while let Some(index) = next {
             for record in self.all[index].records_from(from) {
                 if record.0 >= to || !take(value_of(table, record)?) {
-                    return Ok(());
+                    return Ok(record.0 >= to);
                 }
             }
             next = self.find_next(table, index, to)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The first `count` keys in `from..to`.
@@ -85,6 +112,23 @@ impl Blocks {
             next = self.find_next(table, index, to)?;
         }
         Ok(keys)
+    }
+
+    /// Shows the records in `from..to`. It gives up at one that the table may have as it is, and returns false.
+    pub(super) fn show_changed(&self, from: &[u8], to: &[u8], mut show: impl FnMut(&[u8], &[u8])) -> bool {
+        let mut next = from;
+        while next < to {
+            let Some(block) = self.find_kept(next).map(|index| &self.all[index]) else { return false };
+            for record in block.records_from(next).take_while(|(key, _)| *key < to) {
+                let (key, Some(value)) = record else { return false };
+                if !block.is_changed {
+                    return false;
+                }
+                show(key, value);
+            }
+            next = &block.keys.end;
+        }
+        true
     }
 
     /// Fails as damaged if any record is lost that is no payload.
@@ -259,10 +303,14 @@ impl Blocks {
         (&end[..] < to.min(KEYS_END)).then(|| end.clone()).map(|end| self.find(table, &end)).transpose()
     }
 
+    fn find_kept(&self, key: &[u8]) -> Option<usize> {
+        let (_, index) = self.by_end.range::<[u8], _>((Excluded(key), Unbounded)).next()?;
+        (self.all[*index].keys.start[..] <= *key).then_some(*index)
+    }
+
     fn find_or_read(&mut self, table: &Table, key: &[u8]) -> Result<usize> {
-        let kept = self.by_end.range::<[u8], _>((Excluded(key), Unbounded)).next();
-        if let Some((_, index)) = kept.filter(|(_, index)| self.all[**index].keys.start[..] <= *key) {
-            return Ok(*index);
+        if let Some(index) = self.find_kept(key) {
+            return Ok(index);
         }
         let mut block = None;
         table.scan(&after(&row_key(key)), BLOCKS_END, |row_key, row| {

@@ -11,6 +11,7 @@ mod log_format;
 mod log_twin;
 mod remains;
 mod salvage;
+mod scattered;
 mod side_files;
 mod spares;
 mod sqlite;

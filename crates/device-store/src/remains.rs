@@ -13,9 +13,10 @@ use rusqlite::Connection;
 use super::block::{Block, PACKED_VALUE_BYTES_MAX, Whole, pack};
 use super::blocks::{BLOCKS, BLOCKS_END, KEYS_END, row_key};
 use super::salvage::{Stored, insert, next_id, read};
-use super::sqlite::{BATCH_COUNT, BATCHES, BATCHES_END, Write, writes_of};
+use super::side_files::SideFiles;
+use super::sqlite::{BATCH_COUNT, BATCHES, BATCHES_END, Write, filed_batch, writes_of};
 use super::table::{KEY_CHECK, decrypt, encrypt, guard_for};
-use crate::Result;
+use crate::{Error, Result};
 
 /// How many ids are tried behind a lost page, before the rest of its table is given up.
 const MISSES_MAX: u32 = 200_000;
@@ -32,6 +33,7 @@ type Records = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 pub(super) struct Remains<'a> {
     pub(super) cipher: Option<&'a RandomizedNonceKey>,
+    pub(super) side_files: &'a SideFiles,
     pub(super) flag: &'a [u8],
     pub(super) is_torn: bool,
 }
@@ -47,13 +49,20 @@ impl Remains<'_> {
                 block.records_from(&[]).filter_map(|(key, value)| Some((key.into(), Some(value?.into()))));
             records.extend(packed);
         }
-        let batches = self.values(from, &rows, BATCHES..BATCHES_END)?;
-        for write in batches.iter().flat_map(|(_, batch)| writes_of(batch).map_while(Result::ok)) {
+        let mut batches = Vec::new();
+        for (_, row) in self.values(from, &rows, BATCHES..BATCHES_END)? {
+            match filed_batch(&row).map(|(number, place)| self.side_files.read_batch(number, place)) {
+                Some(Err(Error::Damaged(_))) => {}
+                filed => batches.push(filed.transpose()?.unwrap_or(row)),
+            }
+        }
+        for write in batches.iter().flat_map(|batch| writes_of(batch).map_while(Result::ok)) {
             match write {
                 Write::Put(Whole(key), Whole(value)) => _ = records.insert(key.into(), Some(value.into())),
                 Write::Delete(Whole(from), Whole(to)) => {
                     records.extract_if(from.to_vec()..to.to_vec(), |_, _| true).for_each(drop)
                 }
+                Write::Filed(..) => {}
             }
         }
         let count = self.values(from, &rows, BATCH_COUNT..BATCHES)?.pop();

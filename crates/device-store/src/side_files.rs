@@ -3,6 +3,8 @@
 //! In the table a byte is written six times: to the log and the file, as zeros to both, and as zeros again when each
 //! is cut. Here it is written once, under a key of its own. Its row holds only that key and the place, so erasing the
 //! row erases the value. A file is synced before the commit that names it, and removed once no row does.
+//!
+//! A long [batch](super::sqlite) goes there too. It may be the only copy of records, so it is written twice.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -18,13 +20,14 @@ use rustix::fs::{FlockOperation, flock};
 use serde::{Deserialize, Serialize};
 
 use super::KeyBytes;
-use super::disk::{folder, followed_by, is_lost_block, remove};
+use super::disk::{PAGE_BYTES, folder, followed_by, is_lost_block, remove};
 use crate::{Error, Result};
 
 /// A file costs two syncs, which less than this does not repay.
 const SERIES_BYTES_MIN: usize = 512 << 10;
 /// A file takes no more values once it has this much, as its space comes back only with the last of them.
 const FILE_BYTES_MAX: u64 = 16 << 20;
+const BATCH_COPIES: u64 = 2;
 const INFIX: &str = ".side-";
 
 /// Random, so that no two files of one store ever have the same.
@@ -35,6 +38,13 @@ struct Place {
     offset: u64,
     bytes: usize,
     key: [u8; 32],
+}
+
+impl Place {
+    /// No block of the disk has a part of two copies.
+    fn offset_of(&self, copy: u64) -> u64 {
+        self.offset.saturating_add(copy * self.bytes.saturating_add(PAGE_BYTES) as u64)
+    }
 }
 
 /// It is locked for as long as this lasts.
@@ -67,6 +77,8 @@ pub(super) struct SideFiles {
     /// The file that the series goes to.
     open: Option<Arc<SideFile>>,
     parking: Weak<SideFile>,
+    /// The file that batches go to, until they are merged.
+    batching: Option<Arc<SideFile>>,
     unsynced: BTreeMap<FileNumber, Arc<SideFile>>,
     is_folder_unsynced: bool,
 }
@@ -90,17 +102,34 @@ impl SideFiles {
     /// Returns what the value's row is to hold.
     pub(super) fn write(&mut self, value: Vec<u8>) -> Result<(FileNumber, Vec<u8>)> {
         let open = self.open.take();
-        let written = self.append(open, value)?;
+        let written = self.append(open, value, 1)?;
         self.open = Some(written.file.clone());
         Ok(self.adopt(&written))
     }
 
     /// For a value whose row comes in a later transaction.
     pub(super) fn park(&mut self, value: Vec<u8>) -> Result<Written> {
-        let written = self.append(self.parking.upgrade(), value)?;
+        let written = self.append(self.parking.upgrade(), value, 1)?;
         postern_sys::start_writeback(&written.file.handle);
         self.parking = Arc::downgrade(&written.file);
         Ok(written)
+    }
+
+    /// Returns what the batch's row is to hold.
+    pub(super) fn write_batch(&mut self, batch: Vec<u8>) -> Result<(FileNumber, Vec<u8>)> {
+        let open = self.batching.take();
+        let written = self.append(open, batch, BATCH_COPIES)?;
+        self.batching = Some(written.file.clone());
+        Ok(self.adopt(&written))
+    }
+
+    pub(super) fn has_batches(&self) -> bool {
+        self.batching.is_some()
+    }
+
+    /// Later batches go to another file, so that this one can be removed with the earlier ones.
+    pub(super) fn end_batches(&mut self) {
+        self.batching = None;
     }
 
     /// Makes it a part of the open transaction, and returns what its row is to hold.
@@ -109,7 +138,7 @@ impl SideFiles {
         (file.number, place.clone())
     }
 
-    fn append(&self, file: Option<Arc<SideFile>>, mut value: Vec<u8>) -> Result<Written> {
+    fn append(&self, file: Option<Arc<SideFile>>, mut value: Vec<u8>, copies: u64) -> Result<Written> {
         let file = file.filter(|it| it.failed_sync.get().is_none());
         let (offset, file) = match file.map(|it| (it.handle.metadata().map(|file| file.len()), it)) {
             Some((Ok(length @ ..FILE_BYTES_MAX), file)) => (length, file),
@@ -118,9 +147,11 @@ impl SideFiles {
         let key = random()?;
         let tag = cipher(&key).seal_in_place_separate_tag(only_nonce(), Aad::empty(), &mut value);
         let tag = tag.expect("a value is far below the cipher's limit");
-        file.handle.write_all_at(&value, offset).map_err(failure)?;
-        file.handle.write_all_at(tag.as_ref(), offset + value.len() as u64).map_err(failure)?;
         let place = Place { offset, bytes: value.len() + tag.as_ref().len(), key };
+        for offset in (0..copies).map(|copy| place.offset_of(copy)) {
+            file.handle.write_all_at(&value, offset).map_err(failure)?;
+            file.handle.write_all_at(tag.as_ref(), offset + value.len() as u64).map_err(failure)?;
+        }
         Ok(Written { file, place: postcard::to_stdvec(&place).expect("a place has a known length") })
     }
 
@@ -141,7 +172,19 @@ impl SideFiles {
     }
 
     pub(super) fn read(&self, number: FileNumber, place: &[u8]) -> Result<Bytes> {
-        let Place { offset, bytes, key } = postcard::from_bytes(place).map_err(Error::damaged)?;
+        self.read_copy(number, place, 0)
+    }
+
+    pub(super) fn read_batch(&self, number: FileNumber, place: &[u8]) -> Result<Bytes> {
+        match self.read_copy(number, place, 0) {
+            Err(Error::Damaged(_)) => self.read_copy(number, place, BATCH_COPIES - 1),
+            batch => batch,
+        }
+    }
+
+    fn read_copy(&self, number: FileNumber, place: &[u8], copy: u64) -> Result<Bytes> {
+        let place @ Place { bytes, key, .. } = postcard::from_bytes(place).map_err(Error::damaged)?;
+        let offset = place.offset_of(copy);
         let path = path(&self.store, number);
         let damaged = || Error::Damaged(format!("{} is missing or has changed", path.display()));
         let read = File::open(&path).and_then(|file| {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -15,12 +16,14 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row};
 use rustix::fs::{FlockOperation, flock};
 
+use super::block::{Whole, append};
 use super::disk::{Disk, MARGIN_BYTES, OWNER_ONLY, folder};
 use super::guard::{checked, guard_of, guard_without_parity};
 use super::log::{self, Log, wait_while_busy, while_busy};
 use super::remains::Remains;
 use super::salvage::{copy_rows, rewrite};
 use super::side_files::{FileNumber, SideFiles, Written};
+use super::sqlite::{BATCHES, BATCHES_END, Write, filed_batch};
 use super::survey::{bytes, is_index_in_order, is_listed, is_sample_whole, survey};
 use super::{first_page, key_files, spares, wipe};
 use crate::{Error, Result};
@@ -37,6 +40,8 @@ const SHRINK_PAGES: std::ops::RangeInclusive<u64> = 8..=4_096;
 const REWRITE_BYTES_MAX: u64 = 64 << 20;
 /// Less does not repay the syncs of a side file.
 const PARKED_BYTES_MIN: usize = 64 << 10;
+/// A shorter batch costs less in the table than the syncs of a side file do.
+pub(super) const FILED_BATCH_BYTES_MIN: usize = 64 << 10;
 /// With this much room, no estimate is close enough to matter.
 const AMPLE_BYTES: u64 = 1 << 30;
 /// The reserve has room for the file to grow by this much, and for the writes that empty it.
@@ -296,7 +301,8 @@ impl Table {
     pub(super) fn keep_only_remains(&mut self, flag: &[u8]) -> Result<()> {
         self.disk.check_files()?;
         let is_torn = self.log.is_torn();
-        self.rewrite(|cipher, from, to| Remains { cipher, flag, is_torn }.copy(from, to))?;
+        let side_files = &SideFiles::beside(self.disk.store())?;
+        self.rewrite(|cipher, from, to| Remains { cipher, side_files, flag, is_torn }.copy(from, to))?;
         (self.health, self.may_mend, self.ruined_version) = (Health::Whole, true, None);
         self.log.forget_tear()?;
         self.empty_log().ok();
@@ -558,6 +564,11 @@ impl Table {
             return Ok(());
         }
         let unused = self.begin().and_then(|()| {
+            let mut of_batches = BTreeSet::new();
+            self.scan(BATCHES, BATCHES_END, |_, row| {
+                of_batches.extend(filed_batch(&row).map(|(number, _)| number));
+                true
+            })?;
             let mut select = self
                 .connection
                 .prepare_cached("SELECT 1 FROM records WHERE side_file = ?")
@@ -566,7 +577,7 @@ impl Table {
             self.watching(|| {
                 numbers
                     .into_iter()
-                    .filter(|it| !self.side_files.is_in_use(*it))
+                    .filter(|it| !of_batches.contains(it) && !self.side_files.is_in_use(*it))
                     .map(is_unused)
                     .collect::<Result<Vec<_>>>()
             })
@@ -786,13 +797,13 @@ impl Table {
         self.is_roomy
     }
 
-    /// Holds the room that storing `rows` rows of `bytes` in all can take, and returns whether that worked.
+    /// Holds the room that storing `rows` rows and `scattered` records, of `bytes` in all, can take, and returns whether that worked.
     ///
     /// Each value may have a spare. The new pages may be half empty, and are in both the log and the file. Each row may also put three of the
     /// table's present pages in the log.
-    pub(super) fn hold_room(&self, rows: usize, bytes: usize) -> Result<bool> {
+    pub(super) fn hold_room(&self, rows: usize, scattered: usize, bytes: usize) -> Result<bool> {
         let new = 4 * (2 * bytes as u64 + rows as u64 * ROW_OVERHEAD_BYTES);
-        let changed = self.total_bytes()?.min(3 * rows as u64 * PAGE_BYTES);
+        let changed = self.total_bytes()?.min(3 * (rows + scattered) as u64 * PAGE_BYTES);
         Ok(self.disk.extend_reserve(new + changed).is_ok())
     }
 
@@ -909,6 +920,30 @@ impl Table {
         self.room_left = self.room_left.saturating_sub(value.len() as u64);
         let (number, place) = self.side_files.write(value)?;
         self.put_row(key, place.into(), Some(number))
+    }
+
+    /// Its row has a spare like any other, and so names the side file in its value.
+    pub(super) fn put_batch(&mut self, key: &[u8], mut batch: Vec<u8>, may_file: bool) -> Result<()> {
+        if may_file && self.is_roomy && batch.len() >= FILED_BATCH_BYTES_MIN {
+            self.room_left = self.room_left.saturating_sub(2 * batch.len() as u64);
+            self.bytes_since_scrub += batch.len() as u64;
+            let (number, place) = self.side_files.write_batch(std::mem::take(&mut batch))?;
+            append(&mut batch, &Write::Filed(number, Whole(&place)));
+        }
+        self.put_row(key, batch.into(), None)
+    }
+
+    /// The writes that a batch's row stands for.
+    pub(super) fn batch_of(&self, row: Bytes) -> Result<Bytes> {
+        filed_batch(&row).map_or(Ok(row.clone()), |(number, place)| self.side_files.read_batch(number, place))
+    }
+
+    pub(super) fn has_filed_batches(&self) -> bool {
+        self.side_files.has_batches()
+    }
+
+    pub(super) fn end_batches(&mut self) {
+        self.side_files.end_batches();
     }
 
     pub(super) fn park(&mut self, value: Vec<u8>) -> Result<Parked> {

@@ -11,4 +11,4 @@ pub(crate) use layouts::*;
 pub(crate) use remains::Remains;
 pub(crate) use sent::*;
 pub(crate) use tables::*;
-pub use tables::{is_payload, is_piece_of_file};
+pub use tables::{FLEETING_TABLES, SCATTERED_TABLES, is_payload, is_piece_of_file};

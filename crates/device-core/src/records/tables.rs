@@ -244,6 +244,13 @@ pub fn is_payload(key: &[u8]) -> bool {
     })
 }
 
+/// The letters of `edges`, `runs`, `seen` and `repeat_ids`. A hub writes to them at random for each bundle, and they have
+/// neither plaintext nor keys. So a [scrub](Store::scrub) need not erase their earlier values.
+pub const SCATTERED_TABLES: &[u8] = b"ersO";
+
+/// The letters of `inbox`, `labels` and `held_receipts`. Records come at their ends, and mostly go within moments.
+pub const FLEETING_TABLES: &[u8] = b"xD7";
+
 /// Typed access to a [`Store`].
 pub(crate) struct Records(pub Box<dyn Store>, Numbers);
 

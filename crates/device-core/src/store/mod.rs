@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 pub use memory::MemoryStore;
 
-pub use crate::records::{is_payload, is_piece_of_file};
+pub use crate::records::{FLEETING_TABLES, SCATTERED_TABLES, is_payload, is_piece_of_file};
 use crate::{Error, Result};
 
 pub const BUSY_TIME_MAX: Duration = Duration::from_secs(10);

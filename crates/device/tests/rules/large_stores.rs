@@ -8,7 +8,7 @@ const PAGE_BYTES: usize = 4_096;
 const INDEX_LEAF: u8 = 10;
 
 fn key(number: u32) -> Vec<u8> {
-    [&b"e"[..], &number.to_be_bytes()].concat()
+    [&b"p"[..], &number.to_be_bytes()].concat()
 }
 
 /// Some have rows of their own.
@@ -80,7 +80,7 @@ fn damage_to_its_index_or_a_lost_page_hides_no_record_and_deletes_no_other() {
         let is_deleted = |number: &u32| index % 2 == 0 && number.is_multiple_of(50);
         let delete = |store: &mut SqliteStore, number| store.delete(&key(number), &key(number + 1));
         write(&mut store, |store| (0..COUNT).filter(is_deleted).try_for_each(|number| delete(store, number)));
-        let values = store.range(b"e", b"f", usize::MAX).unwrap();
+        let values = store.range(b"p", b"q", usize::MAX).unwrap();
         assert!(values.into_iter().eq((0..COUNT).filter(|it| !is_deleted(it)).map(value)), "at {at}");
     }
 }

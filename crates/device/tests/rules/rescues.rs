@@ -332,3 +332,21 @@ fn whichever_block_is_lost_no_consumer_misses_an_order_that_can_be_read() {
         assert_eq!(device.unconfirmed(), Ok(0), "{row:?}");
     }
 }
+
+#[test]
+fn a_hub_that_has_lost_the_file_of_its_batches_says_so_and_keeps_what_its_blocks_have() {
+    let mut scene = Scene::new();
+    let mut store = open(scene.folder.path(), KEY).unwrap();
+    store.begin().unwrap();
+    (0..9_000u16).for_each(|index| store.put(&[&b"s"[..], &index.to_le_bytes()].concat(), vec![]).unwrap());
+    (0..9_000u16).for_each(|index| store.put(&[&b"sa"[..], &index.to_le_bytes()].concat(), vec![]).unwrap());
+    store.commit().unwrap();
+    let copy = killed(scene.folder.path());
+    let lost =
+        Vec::from_iter(files(copy.path()).into_keys().filter(|it| it.to_string_lossy().contains(".side-")));
+    assert_eq!(lost.len(), 1);
+    std::fs::remove_file(&lost[0]).unwrap();
+    assert_eq!(scene.go_on_in(copy.path(), "no batches").0, ORDERS);
+    assert!(scene.bob.device.unsent().is_ok_and(|unsent| !unsent.is_empty()), "it has not started over");
+    scene.exchange_mail("no batches");
+}

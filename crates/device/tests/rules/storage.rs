@@ -247,7 +247,7 @@ fn answers_as_memory_does(process_count: usize, open: impl Fn(&Path, u64) -> Box
         let mut processes = Vec::from_iter((0..process_count).map(|_| open()));
         let entropy = RefCell::new(Entropy::from_seed(seed));
         let below = |bound| entropy.borrow_mut().below(bound) as usize;
-        let key = || [b'a' + below(4) as u8, below(40) as u8, below(20) as u8];
+        let key = || [b'c' + below(4) as u8, below(40) as u8, below(20) as u8];
         let range = || {
             let from = key();
             let lengths = [[0, 0, 1], [0, 0, 9], [0, 1, 0], [u8::from(below(30) == 0), 2, 0]];
@@ -291,6 +291,82 @@ fn answers_as_memory_does(process_count: usize, open: impl Fn(&Path, u64) -> Box
     }
 }
 
+/// A hub's edges and notes of bundles are `e` and `s`, and its inbox is `x`.
+#[test]
+fn scattered_records_outlast_a_kill_at_any_point_of_their_sweep() {
+    let (folder, mut entropy) = (tempfile::tempdir().unwrap(), Entropy::from_seed(1));
+    let mut stores: [Box<dyn Store>; 2] =
+        [crate::damage::open(folder.path(), None).unwrap(), Box::new(MemoryStore::new())];
+    let mut key = || [b"defsx"[entropy.below(5) as usize], entropy.below(60) as u8, entropy.below(60) as u8];
+    let (mut files_max, all) = (0, |store: &mut dyn Store| store.range(b"a", b"z", usize::MAX).unwrap());
+    for turn in 0..40u8 {
+        stores.iter_mut().for_each(|store| _ = store.begin().unwrap());
+        for write in 0..if turn < 20 { 4_000 } else { 3 } {
+            let key @ [table, high, low] = key();
+            let end = if write == 0 { [table + 1, 1, 0] } else { [table, high, low + 3] };
+            let [disk, memory] = stores.each_mut().map(|store| {
+                let had = (store.get(&key), store.range(&key, &end, 5));
+                match write % 20 {
+                    0 if write > 0 || high > 50 => store.delete(&key, &end).unwrap(),
+                    _ => store.put(&key, vec![turn; 80]).unwrap(),
+                }
+                had
+            });
+            assert_eq!(disk, memory, "turn {turn}");
+        }
+        stores.iter_mut().for_each(|store| store.commit().unwrap());
+        assert!(turn % 3 == 0 || stores[0].scrub() || stores[0].scrub());
+        let copy = crate::damage::killed(folder.path());
+        files_max = files_max.max(side_files(copy.path()).len());
+        let mut restarted = crate::damage::open(copy.path(), None).unwrap();
+        assert!(all(&mut *restarted) == all(&mut *stores[1]), "turn {turn}");
+        // Each batch that is carried takes a file, until the sweep has gone round.
+        assert!(
+            turn < 39 || (3..20).contains(&files_max) && side_files(folder.path()).is_empty(),
+            "{files_max}"
+        );
+    }
+}
+
+#[test]
+fn a_long_batch_outlasts_any_lost_block_and_is_erased_by_a_scrub_and_merged_by_a_close() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = crate::damage::open(folder.path(), None).unwrap();
+    store.begin().unwrap();
+    (0..5_000u16)
+        .for_each(|index| store.put(&[&b"s"[..], &index.to_le_bytes()].concat(), vec![7; 10]).unwrap());
+    store.put(b"x1", SECRET.into()).unwrap();
+    (0..1_000u16)
+        .for_each(|index| store.put(&[&b"x2"[..], &index.to_be_bytes()].concat(), vec![b'8'; 99]).unwrap());
+    store.commit().unwrap();
+    let [file] = &side_files(folder.path())[..] else { panic!("it has made no side file") };
+    let whole = std::fs::read(file).unwrap();
+    for lost in 0..whole.len().div_ceil(4_096) {
+        let (copy, mut damaged) = (crate::damage::killed(folder.path()), whole.clone());
+        damaged.chunks_mut(4_096).nth(lost).unwrap().fill(0);
+        std::fs::write(copy.path().join(file.file_name().unwrap()), damaged).unwrap();
+        assert_eq!(crate::damage::open(copy.path(), None).unwrap().get(b"x1"), Ok(Some(SECRET.into())));
+    }
+    store.begin().unwrap();
+    store.delete(b"x", b"x2").unwrap();
+    store.commit().unwrap();
+    assert!(store.scrub() || store.scrub());
+    assert!(!file.exists() && !holds(folder.path(), SECRET));
+    assert!(!holds(folder.path(), &"8".repeat(99)), "a block has what is about to be confirmed");
+    let copy = crate::damage::killed(folder.path());
+    assert_eq!(
+        crate::damage::open(copy.path(), None).unwrap().range(b"x", b"y", usize::MAX).unwrap().len(),
+        1_000
+    );
+
+    drop(store);
+    assert_eq!(side_files(folder.path()).len(), 0);
+    assert_eq!(
+        crate::damage::open(folder.path(), None).unwrap().range(b"s", b"t", usize::MAX).unwrap().len(),
+        5_000
+    );
+}
+
 #[test]
 fn what_a_batch_held_is_erased_too() {
     let folder = tempfile::tempdir().unwrap();
@@ -305,6 +381,11 @@ fn what_a_batch_held_is_erased_too() {
     assert!(holds(folder.path(), SECRET));
     assert!(store.scrub());
     assert!(!holds(folder.path(), SECRET));
+}
+
+fn side_files(folder: &Path) -> Vec<std::path::PathBuf> {
+    let paths = folder.read_dir().unwrap().map(|file| file.unwrap().path());
+    paths.filter(|path| path.to_string_lossy().contains(".side-")).collect()
 }
 
 /// Fills a few hundred blocks, so that writes among these keys make a batch.
