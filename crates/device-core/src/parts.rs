@@ -250,16 +250,17 @@ impl Parts {
 
     /// Returns false if anything in it failed to verify, in which case the rest is still taken.
     pub(crate) fn take_directory(&mut self, update: &pb::Directory) -> Result<bool> {
-        let mut sound = true;
+        let (mut sound, ahead) =
+            (true, &mut self.directory.verify_ahead(update, self.tx.config.open_threads));
         for signed in &update.cards {
-            match self.directory.take_card(&self.tx.me, signed) {
+            match self.directory.take_card(&self.tx.me, signed, ahead) {
                 Some(id) if id == self.tx.me.id => self.take_own_card(signed)?,
                 Some(_) => {}
                 None => sound = false,
             }
         }
         for signed in &update.grants {
-            sound &= self.directory.take_grant(&mut self.tx, signed)?;
+            sound &= self.directory.take_grant(&mut self.tx, signed, ahead)?;
         }
         if sound {
             self.directory.advance_to(update.through);

@@ -1,5 +1,8 @@
 //! Verifies and keeps the cards and grants that the authority has signed.
 
+use std::collections::VecDeque;
+
+use postern_seal::threads::{is_worth_threads, map_on_threads};
 use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Signable, Time, WireError, pb};
 
 use super::Directory;
@@ -8,6 +11,16 @@ use crate::Result;
 use crate::identity::Me;
 use crate::records::{self, Edge, Era, Peer};
 use crate::transaction::Transaction;
+
+/// The papers of an update whose signatures are good, in their order: cards, and then grants.
+#[derive(Default)]
+pub(crate) struct Verified<'a>(VecDeque<&'a pb::Signed>);
+
+impl Verified<'_> {
+    fn take(&mut self, signed: &pb::Signed) -> bool {
+        self.0.pop_front_if(|next| std::ptr::eq(*next, signed)).is_some()
+    }
+}
 
 impl Directory {
     /// Takes a card if it is this device's own, and newer or revoked. Returns whether it was.
@@ -34,8 +47,41 @@ impl Directory {
         true
     }
 
+    /// Checks the signatures of an update's cards and grants that are new, on several threads if that is worth it.
+    pub(crate) fn verify_ahead<'a>(&self, update: &'a pb::Directory, threads: usize) -> Verified<'a> {
+        if !is_worth_threads(update.cards.len() + update.grants.len(), threads) {
+            return Verified::default();
+        }
+        let has_new_id = |signed: &&pb::Signed| {
+            let id = pb::DeviceCard::unverified(signed).ok().and_then(|it| DeviceId::parse(&it.device).ok());
+            id.is_some_and(|id| self.find_peer(id).is_none())
+        };
+        let has_new_number = |signed: &&pb::Signed| {
+            let edge = pb::Grant::unverified(signed).ok().and_then(|it| self.read_grant(&it).ok());
+            edge.is_some_and(|edge| match self.find_edge(edge.grant) {
+                Some(known) => edge.sender == self.own_id && known.number < edge.number,
+                None => true,
+            })
+        };
+        let cards = update.cards.iter().filter(has_new_id).map(|signed| (signed, true));
+        let papers =
+            Vec::from_iter(cards.chain(update.grants.iter().filter(has_new_number).map(|it| (it, false))));
+        let keys = &self.keys;
+        let verify = |&(signed, is_card): &(&'a pb::Signed, bool)| match is_card {
+            true => keys.open::<pb::DeviceCard>(signed).ok().map(|_| signed),
+            false => keys.open::<pb::Grant>(signed).ok().map(|_| signed),
+        };
+        Verified(map_on_threads(&papers, threads, verify).into_iter().flatten().collect())
+    }
+
     /// Returns whose card it is, or `None` if it is news and fails to verify.
-    pub(crate) fn take_card(&mut self, me: &Me, signed: &pb::Signed) -> Option<DeviceId> {
+    pub(crate) fn take_card(
+        &mut self,
+        me: &Me,
+        signed: &pb::Signed,
+        ahead: &mut Verified,
+    ) -> Option<DeviceId> {
+        let is_verified = ahead.take(signed);
         let card =
             pb::DeviceCard::unverified(signed).ok().filter(|_| !self.is_retired_signer(signed.signer))?;
         let (id, is_revoked) =
@@ -44,7 +90,8 @@ impl Directory {
         // An earlier release took it without `reads`.
         let is_later = |known: &Peer| (known.number, known.reads) < (card.number, card.reads);
         if self.find_peer(id).is_none_or(|known| is_later(known) || (is_revoked && !known.revoked)) {
-            let peer = self.keys.open(signed).and_then(|card| read_card(me, &card)).ok()?;
+            let card = if is_verified { card } else { self.keys.open(signed).ok()? };
+            let peer = read_card(me, &card).ok()?;
             let concerned = self.set_peer(peer);
             self.news.extend(concerned);
             self.changed_peers.insert(id);
@@ -53,7 +100,13 @@ impl Directory {
     }
 
     /// Returns false if it is news and fails to verify.
-    pub(crate) fn take_grant(&mut self, tx: &mut Transaction, signed: &pb::Signed) -> Result<bool> {
+    pub(crate) fn take_grant(
+        &mut self,
+        tx: &mut Transaction,
+        signed: &pb::Signed,
+        ahead: &mut Verified,
+    ) -> Result<bool> {
+        let is_verified = ahead.take(signed);
         let Ok(grant) = pb::Grant::unverified(signed) else { return Ok(false) };
         let Some(edge) = self.read_grant(&grant).ok().filter(|_| !self.is_retired_signer(signed.signer))
         else {
@@ -86,7 +139,7 @@ impl Directory {
         };
         if !is_news {
             return Ok(true);
-        } else if self.keys.open::<pb::Grant>(signed).is_err() {
+        } else if !is_verified && self.keys.open::<pb::Grant>(signed).is_err() {
             return Ok(false);
         }
         if is_outgoing {

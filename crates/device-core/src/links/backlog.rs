@@ -12,6 +12,8 @@ use crate::inbox::Parcel;
 
 /// The cards and grants that one transaction takes: some 10 ms of work.
 const PAPERS_A_TURN: usize = 256;
+/// No more than these share one frame's papers.
+const THREADS_MAX: usize = 4;
 /// Past this, nothing is put off. It has room for the directory of 100,000 peers.
 const BYTES_MAX: usize = 64 << 20;
 /// This much repays a sync.
@@ -66,8 +68,8 @@ impl Backlog {
         self.gathering = None;
     }
 
-    /// `None` also once this turn has had its share, unless `all` is wanted.
-    pub(super) fn pop(&mut self, all: bool) -> Option<Input> {
+    /// `None` also once this turn has had its share, unless `all` is wanted. That share grows with the `threads`.
+    pub(super) fn pop(&mut self, all: bool, threads: usize) -> Option<Input> {
         if self.gathering.is_some() && matches!(self.inputs.front()?, Input::Parcels(..)) {
             return None;
         }
@@ -75,7 +77,8 @@ impl Backlog {
             if self.papers_taken >= PAPERS_A_TURN && !self.is_full() && !all {
                 return None;
             }
-            self.papers_taken += update.cards.len() + update.grants.len();
+            self.papers_taken +=
+                (update.cards.len() + update.grants.len()).div_ceil(threads.clamp(1, THREADS_MAX));
         }
         self.inputs.pop_front().inspect(|input| self.bytes -= weight(input))
     }

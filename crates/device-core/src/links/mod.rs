@@ -214,7 +214,7 @@ impl Links {
             self.backlog.stop_gathering();
         }
         while let Some(link) = self.serving.as_mut().filter(|link| !link.is_doubted())
-            && let Some(input) = self.backlog.pop(all)
+            && let Some(input) = self.backlog.pop(all, parts.tx.config.open_threads)
         {
             let id = link.id;
             let is_of_use = match input {
