@@ -43,6 +43,10 @@ impl Reader {
         self.is_pipe() || self.kind == FileType::RegularFile && self.file.is_none()
     }
 
+    pub(super) fn is_file(&self) -> bool {
+        self.file.is_some()
+    }
+
     /// Many languages give a child a socket for its output.
     fn is_pipe(&self) -> bool {
         matches!(self.kind, FileType::Fifo | FileType::Socket)

@@ -22,6 +22,8 @@ use crate::output::Output;
 
 /// Events that are printed before one confirmation covers them all.
 const BATCH: usize = 256;
+/// A file takes lines far faster than the disk takes the three syncs of a batch.
+const BATCH_INTO_FILE: usize = 8_192;
 const FOLLOW_WAIT: Duration = Duration::from_secs(3600);
 /// Even with `--timeout 0`, a reader gets this long for a line.
 const READER_TIME_MIN: Duration = Duration::from_secs(1);
@@ -167,7 +169,8 @@ impl Teller<'_> {
     /// The device's events, and now and then the end of a file that could not be saved.
     fn next_items(&self, wait: Duration) -> Result<Vec<Item>> {
         let retry_in = self.saver.as_ref().and_then(Saver::time_to_retry);
-        let mut items = self.device.next_numbered_events(BATCH, wait.min(retry_in.unwrap_or(wait)))?;
+        let count = if self.reader.is_file() && self.saver.is_none() { BATCH_INTO_FILE } else { BATCH };
+        let mut items = self.device.next_numbered_events(count, wait.min(retry_in.unwrap_or(wait)))?;
         if let Some(saver) = &self.saver {
             items.extend(saver.next_to_retry()?.map(|file| (None, Event::File(file))));
         }
