@@ -119,7 +119,7 @@ impl Uplink {
         // A call can be replayed, and whoever gets the relay's key can read it. So it changes nothing and names no bundle.
         self.is_calling &= match &kind {
             Kind::Collect(collect) => collect.partials.is_empty(),
-            other => matches!(other, Kind::Hello(_) | Kind::Credit(_)),
+            other => matches!(other, Kind::Hello(_) | Kind::Credit(_) | Kind::OrdinaryCredit(_)),
         };
         self.early_frames += usize::from(self.is_calling);
         let frame = pb::FromDevice { kind: Some(kind) }.encode_to_vec();

@@ -9,6 +9,9 @@ use crate::{
     Awaiting, Consumer, Delay, Delivery, Draft, Error, Event, Expiry, Progress, Result, Ticket, inbox,
 };
 
+/// Behind a full page, outcomes are numbered for this part of one.
+const OUTCOMES_SHARE: usize = 8;
+
 #[derive(Clone, Copy)]
 pub enum Errand<'a> {
     Send(Draft<'a>),
@@ -79,6 +82,11 @@ impl Device {
         self.parts.tx.signs_once_confirmed = true;
     }
 
+    /// Has relays keep ordinary mail back while even the fastest reader of [pages](Self::read_page) is behind.
+    pub fn keep_pace_with_pages(&mut self) {
+        self.parts.inbox.window.get_or_insert_default();
+    }
+
     /// Takes the events that are not stored, and counts all that ever were. It shows no item.
     pub fn take_news(&mut self) -> (Vec<Event>, u64) {
         let Parts { tx, outbox, .. } = &mut self.parts;
@@ -87,13 +95,16 @@ impl Device {
     }
 
     /// The first unconfirmed items behind `after`, which must have been shown. Outcomes and the ends of files become
-    /// items as the page has room for them, so no report waits behind the outcomes of a large order.
+    /// items as the page has room for them, so no report waits behind the outcomes of a large order. While reports fill
+    /// every page, they get a small share.
     pub fn read_page(&mut self, consumer: Option<&str>, after: u64, count: usize) -> Result<Page> {
         self.refresh()?;
         let start = self.parts.inbox.page_start(&mut self.parts.tx, consumer, after)?;
         let last = start + count as u64;
+        let is_fastest = self.parts.inbox.window.as_ref().is_some_and(|window| window.is_fastest(start));
+        let share = if is_fastest { count.div_ceil(OUTCOMES_SHARE) } else { 0 };
         let numbered = self.change(|Parts { tx, inbox, outbox, .. }| {
-            let room = |numbered: u64| last.saturating_sub(numbered) as usize;
+            let room = |numbered: u64| share.max(last.saturating_sub(numbered) as usize);
             if room(tx.counters.inbox) > 0 {
                 inbox.number_file_ends(tx)?;
             }
@@ -112,6 +123,9 @@ impl Device {
         if let (Some(name), Some((last, _))) = (consumer, items.last()) {
             self.parts.inbox.consumers.note_shown(name, *last);
         }
+        let Parts { tx, inbox, .. } = &mut self.parts;
+        let reached = items.last().map_or(start, |(last, _)| *last);
+        inbox.window.iter_mut().for_each(|window| window.note_page(tx.now, start, reached));
         self.save_shown().ok();
         let held = self.held_senders().into_iter().map(str::to_owned).collect();
         Ok(Page { items, delay: self.delay_or(self.inbox_delay()), held, is_revoked: self.is_revoked() })

@@ -24,6 +24,7 @@ mod tag_keys;
 mod tally;
 mod unproven;
 mod version1;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -56,6 +57,10 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 pub(crate) struct Inbox {
     pub files: ReceivedFiles,
     pub consumers: consumers::Consumers,
+    /// Only a process that serves pages has one.
+    pub window: Option<window::Window>,
+    /// The ends of files up to this one have items. `None` if a confirmation may have left a file without.
+    numbered_ends: Option<u64>,
     receiving: PerEdge<Receiving>,
     downloads: Downloads,
     /// The number of the last item that the application has been shown.
@@ -83,7 +88,7 @@ pub(crate) enum Next {
 impl Inbox {
     /// The edges follow, `all` or those that have changed.
     pub(crate) fn reload(&mut self, all: bool) {
-        (self.confirmed, self.read_ahead) = Default::default();
+        (self.confirmed, self.read_ahead, self.numbered_ends) = Default::default();
         if all {
             self.receiving = PerEdge::default();
         }
@@ -92,7 +97,7 @@ impl Inbox {
     /// Forgets all but what the application has asked for.
     pub(crate) fn start_over(&mut self) {
         let wishes = std::mem::take(&mut self.files.wishes);
-        *self = Self::default();
+        *self = Self { window: self.window.take().map(|_| Default::default()), ..Self::default() };
         self.files.wishes = wishes;
     }
 
@@ -186,7 +191,7 @@ impl Inbox {
     }
 
     fn erase_items(&mut self, tx: &mut Transaction, through: u64) -> Result<()> {
-        self.confirmed = None;
+        (self.confirmed, self.numbered_ends) = (None, None);
         items::erase(tx, through)?;
         self.files.sign_confirmed(tx, through)
     }

@@ -24,6 +24,15 @@ impl Inbox {
         Ok(after.max(own).max(self.confirmed(tx)?))
     }
 
+    /// `None` if there is no limit, as when readers wait for a lost bundle that is yet to come again.
+    pub(crate) fn room_for_ordinary(&mut self, tx: &mut Transaction) -> Result<Option<u64>> {
+        if self.window.is_none() || self.has_lost() {
+            return Ok(None);
+        }
+        let erased = self.confirmed(tx)?;
+        Ok(self.window.as_ref().map(|window| window.room_bytes(erased, tx.counters.inbox)))
+    }
+
     /// Adds items to `page`. Returns the number of one that has turned out to be [lost](super::lost).
     pub(crate) fn read_page(
         &mut self,
@@ -54,7 +63,18 @@ impl Inbox {
     /// Gives an item to each file that has ended, also if its last one was confirmed by a reader who left the file.
     pub(crate) fn number_file_ends(&mut self, tx: &mut Transaction) -> Result<()> {
         let confirmed = self.confirmed(tx)?;
-        for mut file in tx.records.all(&records::received_files())? {
+        // A stalled consumer's files pile up, and must not be read for each page of the others.
+        let files = match self.numbered_ends.replace(tx.counters.file_ends) {
+            None => tx.records.all(&records::received_files())?,
+            Some(last) => {
+                let ends = records::ended_files;
+                let ends = tx.records.between(&ends().number(last + 1), &ends(), usize::MAX)?;
+                let file =
+                    |(_, number): (u64, u64)| tx.records.get(&records::received_files().number(number));
+                ends.into_iter().map(file).collect::<Result<_>>()?
+            }
+        };
+        for mut file in files {
             if file.shown.state.is_end() && file.item <= confirmed {
                 add_to_inbox(tx, |number| InboxItem::FileEnd(number, file.shown.clone()))?;
                 file.item = tx.counters.inbox;

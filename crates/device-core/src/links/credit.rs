@@ -30,6 +30,11 @@ const SLOW_BYTE: Duration = Duration::from_micros(16);
 /// A link that brings this much within a slow handshake empties any buffer in a few seconds.
 const FAST_BYTES: u64 = 512 << 10;
 
+/// A relay counts this much against a credit before it has packed and sent it.
+const UNSENT_BYTES_MAX: u64 = 256 << 10;
+/// A credit for ordinary mail is lowered once it is this far beyond the room that the inbox has.
+const ORDINARY_EXCESS_BYTES_MAX: u64 = 512 << 10;
+
 /// A connect's two packets take longer at 64 kbit/s, however near the relay is.
 const SLOW_CONNECT: Duration = Duration::from_millis(15);
 /// A link that brings its first window within this time was only distant.
@@ -53,6 +58,8 @@ pub(super) struct Credit {
     connect: Duration,
     received_bytes: u64,
     granted: Option<u64>,
+    /// The same for mail that is not urgent.
+    ordinary: Option<u64>,
     /// Once it is taken back: how many bytes the link had sent by then.
     recalled_at: Option<u64>,
     /// The relay has been free to send mail.
@@ -120,6 +127,26 @@ impl Credit {
             }
             self.recalled_at = Some(uplink.sent_bytes());
         }
+    }
+
+    /// Allows so much more ordinary mail, or any amount.
+    pub(super) fn renew_ordinary(&mut self, room_bytes: Option<u64>, uplink: &mut Uplink) {
+        let limit = room_bytes.map_or(u64::MAX, |room| self.received_bytes + room);
+        let is_due = match (self.ordinary, room_bytes) {
+            (None | Some(u64::MAX), room) => room.is_some(),
+            (Some(_), None) => true,
+            (Some(granted), Some(room)) => {
+                room > 0 && limit > granted + room / 8 || granted > limit + ORDINARY_EXCESS_BYTES_MAX
+            }
+        };
+        if is_due {
+            uplink.send(Kind::OrdinaryCredit(*self.ordinary.insert(limit)));
+        }
+    }
+
+    /// Whether the relay may be keeping mail back for that.
+    pub(super) fn is_short_of_ordinary(&self) -> bool {
+        self.ordinary.is_some_and(|granted| granted <= self.received_bytes + UNSENT_BYTES_MAX)
     }
 
     /// The new limit to send, if any.

@@ -32,6 +32,10 @@ impl Client {
         self.change(|state| state.device.sign_once_confirmed())
     }
 
+    pub fn keep_pace_with_pages(&self) -> Result<()> {
+        self.change(|state| state.device.keep_pace_with_pages())
+    }
+
     /// Waits until there are [news](Device::take_news), or their count has grown past `stored`.
     pub fn next_news(&self, stored: u64, timeout: Duration) -> Result<(Vec<Event>, u64)> {
         let news = self.watch(timeout, |state| {

@@ -14,7 +14,7 @@ use super::syncs::Syncs;
 use crate::{Device, Error, Mode};
 
 /// What one store transaction takes, if it is there without waiting.
-const BATCH_BYTES_MAX: u64 = 512 << 10;
+const BATCH_BYTES_MAX: u64 = 2 << 20;
 /// Frames behind a long directory are only queued, and an answer that may pass them can be far down the socket.
 const BACKLOG_BATCH_BYTES_MAX: u64 = 16 << 20;
 const LONG_WAIT: Duration = Duration::from_millis(10);

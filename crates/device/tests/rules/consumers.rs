@@ -63,6 +63,50 @@ fn a_removal_erases_what_the_others_have_confirmed_and_the_last_one_nothing() {
 }
 
 #[test]
+fn ordinary_mail_stays_at_the_relay_while_even_the_fastest_is_behind_and_that_is_no_stall() {
+    let (authority, mut alice, mut bob, _) = pair();
+    bob.device.add_consumers(&["fast".into(), "slow".into()]).unwrap();
+    bob.device.keep_pace_with_pages();
+    let credit = |bob: &mut Phone| {
+        bob.poll();
+        bob.drain()
+            .into_iter()
+            .rev()
+            .find_map(|it| if let Up::OrdinaryCredit(it) = it { Some(it) } else { None })
+    };
+    let read = |bob: &mut Phone, count| {
+        let last = bob.device.read_page(FAST, 0, count).unwrap().items.last().unwrap().0;
+        bob.device.confirm_page(FAST, last).unwrap();
+    };
+    alice.connect(&authority, Mode::SendOnly);
+    bob.connect(&authority, Mode::Collect);
+    let mut report = |bob: &mut Phone, count, bytes| {
+        (0..count).for_each(|_| _ = alice.send(&"r".repeat(bytes)));
+        while let parcels @ [_, ..] = &alice.post_on_link()[..] {
+            bob.hear_all(parcels.to_vec());
+        }
+    };
+    report(&mut bob, 2_500, 1);
+    read(&mut bob, 100);
+    bob.drain();
+    bob.now = bob.now + Duration::from_millis(200);
+    bob.poll();
+    read(&mut bob, 100);
+    // At 500 a second it gets the least window, which is full.
+    assert!(credit(&mut bob).is_some_and(|bytes| bytes < 2_500 * 1_000));
+    // These were on their way.
+    report(&mut bob, 700, 8_000);
+    assert_eq!(credit(&mut bob), None);
+    for _ in 0..50 {
+        bob.wait(Duration::from_millis(100));
+        bob.drain();
+    }
+    assert_eq!(bob.open_addresses().len(), 1, "it has taken the relay for stalled");
+    read(&mut bob, 1_100);
+    assert!(credit(&mut bob).is_some_and(|bytes| bytes > 700 * 8_000));
+}
+
+#[test]
 fn one_is_idle_from_when_it_had_items_or_last_confirmed_some() {
     let mut bob = with_two_consumers();
     let idle = |bob: &mut Phone, seconds| {

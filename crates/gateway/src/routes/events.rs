@@ -20,7 +20,7 @@ use crate::event_ids::event_id;
 use crate::problems::DeviceFailure;
 use crate::{Gateway, Line};
 
-const EVENTS_MAX: usize = 1_000;
+const EVENTS_MAX: usize = 10_000;
 /// Keeps proxies from closing a quiet stream, and shows that its reader has gone.
 const HEARTBEAT: Duration = Duration::from_secs(15);
 const STREAM: &str = "text/event-stream";
@@ -34,7 +34,7 @@ pub(super) struct Reading {
     /// Reads on behind this number, which this gateway has given, without confirming it.
     after: Option<Whole>,
     /// A page also ends after 4 MiB of payloads.
-    #[param(minimum = 1, maximum = 1000, default = 1000)]
+    #[param(minimum = 1, maximum = 10000, default = 10000)]
     limit: Option<usize>,
     /// How many seconds to wait for a first event.
     #[param(maximum = 30, default = 5)]

@@ -42,6 +42,7 @@ pub(crate) fn run(Options { listen, token_file, consumers }: Options, context: &
     let tokens = tie_tokens(lines, &known).map_err(in_token_file)?;
     device.add_consumers(&consumers)?;
     device.sign_once_confirmed()?;
+    device.keep_pace_with_pages()?;
     device.follow()?;
     match device.wait_for_contacts(FIRST_LINK_TIME_MAX) {
         // Its callers can still read what had come.

@@ -89,6 +89,11 @@ impl Rotation {
         self.files.push_back(lane);
     }
 
+    /// For while the device takes no ordinary mail.
+    pub(super) fn pop_past_ordinary(&mut self, may_drain: bool) -> Option<GrantId> {
+        self.hurried.pop_front().or_else(|| self.files.pop_front_if(|_| may_drain))
+    }
+
     pub(super) fn pop(&mut self, may_drain: bool) -> Option<GrantId> {
         if !self.has_mail() {
             return self.files.pop_front_if(|_| may_drain);

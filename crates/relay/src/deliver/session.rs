@@ -310,6 +310,10 @@ impl Delivering<'_> {
                 self.fence.set_credit(link, bytes);
                 self.sessions.wake(link);
             }
+            (Stage::Served { .. }, FromDevice::OrdinaryCredit(bytes)) => {
+                self.fence.set_ordinary_credit(link, bytes);
+                self.sessions.wake(link);
+            }
             (Stage::Served { device, .. }, FromDevice::Rewind(rewind)) => {
                 self.rewind(net, link, device, &rewind)?
             }

@@ -493,6 +493,13 @@ impl Stream {
                 self.filled_at = self.filled_at.or((backlog > 0).then_some(context.view.now));
                 return;
             }
+            if self.reading.bytes() as u64 >= context.fence.ordinary_credit_left(context.link) {
+                let Some(grant) = self.rotation.pop_past_ordinary(context.may_drain) else {
+                    return self.is_in_line |= self.rotation.has_files();
+                };
+                self.read_next(context, grant);
+                continue;
+            }
             let Some(grant) = self.rotation.pop(context.may_drain) else { return self.is_in_line = true };
             self.read_next(context, grant);
         }

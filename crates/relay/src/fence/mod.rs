@@ -73,6 +73,14 @@ impl Fence {
         self.outlets.entry(link).and_modify(|outlet| outlet.shorten(collect));
     }
 
+    pub(crate) fn set_ordinary_credit(&mut self, link: LinkId, bytes: u64) {
+        self.outlets.entry(link).and_modify(|outlet| outlet.ordinary_credit = bytes);
+    }
+
+    pub(crate) fn ordinary_credit_left(&self, link: LinkId) -> u64 {
+        self.outlets.get(&link).map_or(0, Outlet::ordinary_credit_left)
+    }
+
     pub(crate) fn credit_left(&self, link: LinkId) -> u64 {
         self.outlets.get(&link).map_or(0, Outlet::credit_left)
     }

@@ -35,6 +35,8 @@ pub(super) struct Outlet {
     written: u64,
     /// The device's own limit on `written`, which keeps the buffers of a slow link short.
     pub(super) credit: u64,
+    /// Its limit for mail that is not urgent, while its application is behind.
+    pub(super) ordinary_credit: u64,
     wants_packing: bool,
     /// `None` while a worker has it.
     encoder: Option<Encoder>,
@@ -58,6 +60,7 @@ impl Outlet {
             link,
             written: 0,
             credit: u64::MAX,
+            ordinary_credit: u64::MAX,
             wants_packing: false,
             encoder: Some(Encoder::default()),
             waiting: Vec::new(),
@@ -77,6 +80,10 @@ impl Outlet {
 
     pub(super) fn credit_left(&self) -> u64 {
         self.credit.saturating_sub(self.written + self.unwritten_bytes() as u64)
+    }
+
+    pub(super) fn ordinary_credit_left(&self) -> u64 {
+        self.ordinary_credit.saturating_sub(self.written + self.unwritten_bytes() as u64)
     }
 
     pub(super) fn is_unlimited(&self) -> bool {

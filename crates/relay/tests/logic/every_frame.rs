@@ -137,6 +137,7 @@ fn hostile(kind: &FromDevice, device: u8, count: u64, entropy: &mut Entropy) -> 
         FromDevice::Ping(_) => FromDevice::Ping(pb::Ping::default()),
         FromDevice::Lookout(_) => FromDevice::Lookout(vec![7; 32].into()),
         FromDevice::Credit(_) => FromDevice::Credit(count * 16),
+        FromDevice::OrdinaryCredit(_) => FromDevice::OrdinaryCredit(count * 16),
         FromDevice::Forgot(_) => FromDevice::Forgot(pb::Forgot { takeover: 1, ..Default::default() }),
         FromDevice::Cancel(_) => FromDevice::Cancel(pb::Cancel {
             grant: edge_id(),
@@ -291,7 +292,9 @@ fn withstands_every_kind(device: u8, measure: Option<MeasureKind>) {
     measure.into_iter().for_each(|measure| rig.authority.order(measure, device));
     let mut kinds = every_kind();
     assert!(kinds.iter().any(|kind| matches!(kind, FromDevice::WakeToken(_))));
-    kinds.sort_by_cached_key(|_| entropy.below(1_000));
+    // A kind that is newer than `Fetch` goes last, so that adding one leaves the others' floods as they were.
+    let drawn = 1 + kinds.iter().position(|kind| matches!(kind, FromDevice::Fetch(_))).unwrap();
+    kinds[..drawn].sort_by_cached_key(|_| entropy.below(1_000));
     let failures: Vec<_> =
         kinds.iter().filter_map(|kind| flood(&mut rig, kind, device, &mut entropy).err()).collect();
     assert!(failures.is_empty(), "{failures:#?}");

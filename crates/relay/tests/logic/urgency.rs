@@ -93,6 +93,26 @@ fn it_goes_next_on_a_link_that_is_busy_unless_its_edge_is_revoked() {
 }
 
 #[test]
+fn it_alone_comes_while_the_device_takes_no_ordinary_mail() {
+    let rig = &mut rig();
+    send(rig, REPORTS, 1..=100, false);
+    send(rig, ORDERS, 1..=2, false);
+    let phone = rig.connect(0, PHONE);
+    rig.send(phone, FromDevice::OrdinaryCredit(0));
+    rig.send(phone, collect(1));
+    assert_eq!(parcels(rig, phone), []);
+    send(rig, ORDERS, [3], true);
+    send(rig, ORDERS, [4], false);
+    rig.run(300);
+    assert_eq!(parcels(rig, phone), [(ORDERS, 1), (ORDERS, 2), (ORDERS, 3)]);
+    rig.send(phone, FromDevice::OrdinaryCredit(30_000));
+    let some = parcels(rig, phone).len();
+    assert!((10..30).contains(&some), "{some}");
+    rig.send(phone, FromDevice::OrdinaryCredit(u64::MAX));
+    assert_eq!(parcels(rig, phone).len(), 101 - some);
+}
+
+#[test]
 fn marking_everything_gains_a_lead_and_then_equal_turns() {
     let rig = &mut rig();
     send(rig, ORDERS, 1..=600, true);
