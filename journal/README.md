@@ -121,6 +121,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The latest value wins, and expired bundles stay on the phone](latest-value.md)
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [Consumers: a cursor for each, and a receipt only behind the slowest](gateway-consumers.md)
+- [The gateway's rate: write a report twice, and take only what is read](gateway-rate.md)
 - [A damaged file, a late repeat, and errors that name their cause](last-wrong-answers.md)
 - [The device's shape: three parts over one transaction](device-shape.md)
 - [Unsent mail is kept, and can be sent again](unsent-mail.md)
