@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A lookout for phones that only listen](lookout.md)
 - [The latest value wins, and expired bundles stay on the phone](latest-value.md)
+- [The duty desk: a log of sealed facts, and a login that stores nothing](duty-desk.md)
 - [The gateway: one commit for many callers, and the store as the only truth](gateway.md)
 - [Consumers: a cursor for each, and a receipt only behind the slowest](gateway-consumers.md)
 - [The gateway's rate: write a report twice, and take only what is read](gateway-rate.md)

@@ -1,10 +1,12 @@
 //! How a node calls out over HTTP: only to the host that it was told, and saying nothing about itself.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ureq::Agent;
+use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::unversioned::transport::DefaultConnector;
 
@@ -23,6 +25,19 @@ pub fn root_certificates(uses_https: bool) -> io::Result<RootCerts> {
         ));
     }
     Ok(found.iter().map(|root| Certificate::from_der(root).to_owned()).into())
+}
+
+/// Refuses an address to which secrets would travel in the clear. Returns whether it uses HTTPS.
+pub fn check_confidential(url: &str) -> io::Result<bool> {
+    let is_loopback = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    };
+    let parsed = url.parse::<Uri>().unwrap_or_default();
+    match (parsed.scheme_str(), parsed.host()) {
+        (Some("https"), Some(_)) => Ok(true),
+        (Some("http"), Some(host)) if is_loopback(host) => Ok(false),
+        _ => Err(io::Error::other(format!("{url} must begin with https://, or with http:// on loopback"))),
+    }
 }
 
 /// It follows no redirect and uses no proxy, and no status is an error to it.

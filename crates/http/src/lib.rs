@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-pub use crate::client::{agent, is_unanswered, root_certificates};
+pub use crate::client::{agent, check_confidential, is_unanswered, root_certificates};
 use crate::connection::Manner;
 pub use crate::connection::STALL_TIME_MAX;
 pub use look_up::look_up_ahead;

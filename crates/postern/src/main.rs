@@ -119,6 +119,8 @@ enum Command {
     Deliveries(field::deliveries::Options),
     /// Let other programs send and receive as this device, over HTTP
     Gateway(field::gateway::Options),
+    /// Serve the duty desk: a web page for several officers, beside a gateway
+    Desk(field::desk::Options),
     /// List or remove the gateway's named consumers
     Consumers(field::consumers::Options),
     /// Show or change this device's stored settings
@@ -176,6 +178,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Deliveries(options) => field::deliveries::run(options, context),
         Command::Gateway(options) => field::gateway::run(options, context),
         Command::Consumers(options) => field::consumers::run(options, context),
+        Command::Desk(options) => field::desk::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {

@@ -15,6 +15,7 @@ pub(crate) fn prepare_for(command: &Command) -> std::io::Result<()> {
         Command::Authority(authority::Command::Run { .. })
         | Command::PushBridge(push_bridge::Command::Run { .. })
         | Command::AdminApi(_) => (true, false),
+        Command::Desk(options) => (options.is_server(), false),
         Command::Demo | Command::Dev(_) => (false, true),
         _ => (false, false),
     };

@@ -5,6 +5,7 @@ pub(crate) mod confirm;
 pub(crate) mod consumers;
 pub(crate) mod contacts;
 pub(crate) mod deliveries;
+pub(crate) mod desk;
 mod draft;
 pub(crate) mod files;
 pub(crate) mod gateway;

@@ -8,6 +8,7 @@ use postern_cluster::{Cluster, Node, Plan, RELAYS_MAX, Role, ZONES};
 use postern_sys::Shutter;
 use serde_json::json;
 
+use super::dev_desk::DevDesk;
 use crate::context::Context;
 use crate::output::{progress, shell_word};
 use crate::table::table;
@@ -27,6 +28,9 @@ pub(crate) struct Options {
     /// A new cluster's address on this machine. Off loopback and without CAP_NET_ADMIN, it sets allow_weak_fence
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST)]
     host: Ipv4Addr,
+    /// Also start a duty desk with its gateway, as the device hq
+    #[arg(long)]
+    desk: bool,
 }
 
 pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
@@ -44,6 +48,7 @@ pub(crate) fn run(options: Options, context: &Context) -> Result<()> {
         }
     });
     cluster.start_all()?;
+    let desk = options.desk.then(|| DevDesk::start(&cluster)).transpose()?;
     let stop = super::stop_flag()?;
     drop(starting);
 
@@ -67,8 +72,9 @@ In another terminal, try:
         table(["node", "pid", "address", "metrics"], rows),
         shell_word(&admin.to_string_lossy()),
     );
-    let ready = json!({"event": "ready", "admin": admin, "cluster": cluster.dir().join("cluster.json")});
-    context.out.result(&ready, text)?;
+    let mut ready = json!({"event": "ready", "admin": admin, "cluster": cluster.dir().join("cluster.json")});
+    desk.iter().for_each(|desk| ready["desk"] = json!(desk));
+    context.out.result(&ready, text + &desk.as_ref().map(DevDesk::advice).unwrap_or_default())?;
 
     while !stop.load(Ordering::Relaxed) {
         for (name, status) in cluster.ended()? {

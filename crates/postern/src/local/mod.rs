@@ -2,6 +2,7 @@
 
 pub(crate) mod demo;
 pub(crate) mod dev;
+mod dev_desk;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

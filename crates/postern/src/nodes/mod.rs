@@ -20,6 +20,8 @@ pub(crate) fn start_logging() {
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(colour)
+        // Or a log on a full disk would end the server, since the complaint goes to the same file and panics.
+        .log_internal_errors(false)
         .try_init()
         .ok();
 }

@@ -1,10 +1,10 @@
 //! The console in headless Chromium.
 
 mod access;
-mod driver;
+pub(crate) mod driver;
 mod health;
 mod incident;
 mod invites;
-mod looks;
+pub(crate) mod looks;
 mod previews;
 mod reports;

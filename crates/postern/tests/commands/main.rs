@@ -9,6 +9,7 @@ mod causes;
 mod console;
 mod dashboard;
 mod devices;
+mod duty;
 mod failover;
 mod files;
 mod gateway;

@@ -7,25 +7,25 @@ use serde_json::{Value, json};
 use crate::console::agent;
 use crate::support::{Desk, Running, eventually, text};
 
-pub(super) const ENTER: &str = "\u{e007}";
-pub(super) const TAB: &str = "\u{e004}";
-pub(super) const ESCAPE: &str = "\u{e00c}";
+pub(crate) const ENTER: &str = "\u{e007}";
+pub(crate) const TAB: &str = "\u{e004}";
+pub(crate) const ESCAPE: &str = "\u{e00c}";
 
-pub(super) struct Browser {
+pub(crate) struct Browser {
     session: String,
     _driver: Running,
 }
 
 impl Browser {
     /// Starts a console too, and logs in.
-    pub(super) fn at(desk: &Desk) -> (Self, Running) {
+    pub(crate) fn at(desk: &Desk) -> (Self, Running) {
         let (mut console, browser) = (Running::start(desk.command("console --json")), Self::start());
         browser.visit(&console.next_object()["url"]);
         browser.shows("#operator", "Log out");
         (browser, console)
     }
 
-    pub(super) fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let mut command = Command::new("chromedriver");
         // Its own choice is free for IPv6, and may be taken for IPv4.
         let port = postern_cluster::reserve_address().unwrap().port();
@@ -49,14 +49,14 @@ impl Browser {
     }
 
     #[track_caller]
-    pub(super) fn post(&self, path: &str, body: Value) -> Value {
+    pub(crate) fn post(&self, path: &str, body: Value) -> Value {
         let mut response = agent().post(format!("{}{path}", self.session)).send_json(body).unwrap();
         let mut answer: Value = response.body_mut().read_json().unwrap();
         assert!(response.status().is_success(), "{answer}");
         answer["value"].take()
     }
 
-    pub(super) fn visit(&self, url: &Value) {
+    pub(crate) fn visit(&self, url: &Value) {
         self.post("/url", json!({"url": url}));
     }
 
@@ -68,34 +68,34 @@ impl Browser {
     }
 
     #[track_caller]
-    pub(super) fn click(&self, selector: &str) {
+    pub(crate) fn click(&self, selector: &str) {
         self.act(selector, "click", json!({}));
     }
 
     #[track_caller]
-    pub(super) fn type_in(&self, selector: &str, words: &str) {
+    pub(crate) fn type_in(&self, selector: &str, words: &str) {
         self.act(selector, "value", json!({"text": words}));
     }
 
-    pub(super) fn texts(&self, selector: &str) -> Vec<String> {
+    pub(crate) fn texts(&self, selector: &str) -> Vec<String> {
         let script = "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)";
         serde_json::from_value(self.run(script, selector)).unwrap()
     }
 
-    pub(super) fn run(&self, script: &str, argument: &str) -> Value {
+    pub(crate) fn run(&self, script: &str, argument: &str) -> Value {
         self.post("/execute/sync", json!({"script": script, "args": [argument]}))
     }
 
-    pub(super) fn go(&self, fragment: &str) {
+    pub(crate) fn go(&self, fragment: &str) {
         self.run("location.hash = arguments[0]", fragment);
     }
 
-    pub(super) fn devtools(&self, command: &str, params: Value) {
+    pub(crate) fn devtools(&self, command: &str, params: Value) {
         self.post("/goog/cdp/execute", json!({"cmd": command, "params": params}));
     }
 
     /// Types wherever the focus is.
-    pub(super) fn press(&self, keys: &str) {
+    pub(crate) fn press(&self, keys: &str) {
         let strokes =
             keys.chars().flat_map(|key| ["keyDown", "keyUp"].map(|way| json!({"type": way, "value": key})));
         self.post(
@@ -104,25 +104,25 @@ impl Browser {
         );
     }
 
-    pub(super) fn paste(&self, selector: &str, words: &str) {
+    pub(crate) fn paste(&self, selector: &str, words: &str) {
         self.click(selector);
         self.devtools("Input.insertText", json!({"text": words}));
     }
 
     /// Waits until a visible element has these words.
     #[track_caller]
-    pub(super) fn shows(&self, selector: &str, words: &str) {
+    pub(crate) fn shows(&self, selector: &str, words: &str) {
         eventually(&format!("{selector} shows {words:?}"), || self.visible(selector).contains(words));
     }
 
-    pub(super) fn visible(&self, selector: &str) -> String {
+    pub(crate) fn visible(&self, selector: &str) -> String {
         let script = "return [...document.querySelectorAll(arguments[0])]
             .filter((node) => node.checkVisibility()).map((node) => node.textContent).join('|')";
         text(&self.run(script, selector)).to_owned()
     }
 
     #[track_caller]
-    pub(super) fn sees(&self, selector: &str, expected: &[&str]) {
+    pub(crate) fn sees(&self, selector: &str, expected: &[&str]) {
         eventually(&format!("{selector} shows {expected:?}"), || self.texts(selector) == expected);
     }
 }

@@ -7,7 +7,7 @@ use super::driver::Browser;
 use crate::support::{Desk, eventually};
 
 /// Lists the texts whose contrast is below the 4.5:1 of WCAG 2, level AA.
-const FAINT: &str = "const paint = new OffscreenCanvas(1, 1).getContext('2d');
+pub(crate) const FAINT: &str = "const paint = new OffscreenCanvas(1, 1).getContext('2d');
     const light = (colours) => {
         for (const colour of colours) { paint.fillStyle = colour; paint.fillRect(0, 0, 1, 1); }
         const linear = [...paint.getImageData(0, 0, 1, 1).data].map((part) => ((part / 255 + 0.055) / 1.055) ** 2.4);
