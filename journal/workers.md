@@ -51,3 +51,36 @@ A wake costs the serving thread about 10 µs. So it lends batches from 12 KiB an
 Its turns are then 2 ms apart. A link with a credit is packed on the spot as before, so a thin link carries the same bytes.
 
 We kept the packer's hash of each body, which is 3% of the work and now a worker's. Without it every bundle takes 32 more bytes, on links that may be fast and yet metered.
+
+## Doing less
+
+- The disk's thread checks a drain's records while they are in its cache, and the records share their extent's memory. One that has waited 200 ms gets a copy, or a stalled phone would pin megabytes.
+- On a link without a credit, a plain edge's turn of up to 32 bundles is read in one go. The first version broke two tests of urgency, since leads are weighed against turns of one bundle. A mailbox with urgent mail now keeps those.
+
+## What it gained
+
+**The targets are not shown.** Every run was on a host that took up to 44% of its cores, beside a load of up to 230, and each is a single run. The two changes above were not timed apart.
+
+| | before | after |
+| --- | --- | --- |
+| The serving thread's share of a relay's CPU in a muster within capacity, with workers alone | 84% | 64% |
+| All the relays' CPU for each bundle in that muster, µs. Before is a release build on a quieter host, so the two cannot be compared | 17 | 21 |
+| `bench/cores drain --speed 0.15`, both builds at once: bundles/s a relay, at full speed | 21,100 | 21,300 |
+| The same with `--wave 1450 --speed 0.2` | 13,800 | 16,200 |
+
+At `--speed 0.05` with one wave, neither build had delivered a third after four minutes, on four cores or eight.
+
+## What holds it back
+
+**Past its capacity, a relay hardly uses its workers.** We had guessed that a phone on a fast link sets no credit. But in both of those profiles the serving thread did most of the packing, and read most turns bundle by bundle, so most links had one.
+The slowest phones' handshakes took 0.3 to 0.4 s and their connects 0.1 s, and a phone takes either for the sign of a slow link. That cause is read from the code, and not traced.
+A drain then goes in windows of 20 KiB, and probably outlasts its extents, which are kept for a second: the reading threads had a quarter of the CPU, against 6% within capacity. A bundle costs the serving thread 45 to 60 µs, against 14.
+
+| next step | share of the serving thread |
+| --- | --- |
+| Have a phone tell a slow relay from a slow link, or lend a link with a credit while the relay is behind | Decides whether any of the above helps in overload |
+| Search all partitions for ripe merges, and report on them, only after a change | 3% within capacity, and 12% of a starved thread with 4,096 partitions |
+| Lend reads as well | 6% |
+| Note a turn's handovers together | 3% |
+
+Receipts, accepts, merges and the gate stay on one thread, and were over a third of its work. So this design cannot give five times on eight cores, which would take shards.
