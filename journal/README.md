@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [No frame buys unbounded work](bounded-work.md)
 - [Overload costs time, and never progress](overload.md)
 - [A relay whose thread is behind](busy-threads.md)
+- [The quickest custodian, and overload that costs only the backlog](quickest-custodian.md)
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
 - [Urgency: a bounded lead for an edge](urgency.md)

@@ -186,7 +186,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-851 | closed | [a standby's cancellation left the primary's payload at the relays](custody-851-standbys-cancellation-keeps-a-payload.md) | [test_standbys_cancellation_leaves_the_primarys_payload](../../regressions/tests/relays/test_standbys_cancellation_leaves_the_primarys_payload.py) |
 | custody-902 | closed | [an order's header goes out while only an unheard custodian has the accepted order](custody-902-header-passes-an-unheard-custodian.md) | `a_header_waits_for_the_only_custodian_that_may_have_its_order` |
 | custody-903 | **open** | [an order or a header that a relay on 0.6.0 has stored or copied has no ground](custody-903-orders-stored-without-a-ground.md) |  |
-| custody-970 | **open** | [an accept beside a slow link takes over a second (open)](custody-970-slow-accept-beside-a-slow-link.md) |  |
+| custody-970 | closed | [an accept beside a slow link took over a second](custody-970-slow-accept-beside-a-slow-link.md) | `a_slow_link_under_that_load_costs_others_under_a_second` |
 | custody-1040 | closed | [Phones waited for a dead relay when one survivor was cut from the authority and the other restarted](custody-1040-stale-survivor-did-not-pair.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1041 | closed | [Phones waited for a relay that died while another was refilling its disk](custody-1041-death-during-a-refill.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1042 | closed | [A second death within a minute of the first stopped accepts for 11 s](custody-1042-second-death-stopped-accepts.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |

@@ -1,9 +1,9 @@
-# custody-970: an accept beside a slow link takes over a second (open)
+# custody-970: an accept beside a slow link took over a second
 
-**Found by** the simulator's scene `busy-slow-middle-link`, whose 96 seeds all passed at `7bed0906`.
+**Found by** the simulator's scene `busy-slow-middle-link`, in seed 56: 1,104 ms, for a bound of 1,000.
 
-**How it showed.** At `48be8f0d`, seed 56 has an accept of 1,104 ms, for a bound of 1,000. Over all 1.26 million accepts the p99 was 386 ms.
+**Cause.** A forwarder needed two late pongs, or 0.72 s, to leave a slow custodian. Its senders then submitted all that had gathered at once, and that burst was paced between the zones for 0.3 s more.
 
-**Open,** and not traced. Every change of logic gives each seed another course, so it may be a tail that 0.6.0 has too, or a regression. Playing some hundred further seeds on both builds would tell.
+**Fix.** One ping that is 0.2 s late is enough. See [the quickest custodian](../quickest-custodian.md#forwarded-mail).
 
-**Tests.** That seed keeps its bound, and is expected to fail. The other 95 must pass. A later change may move the failure to another seed, or end it here without mending anything.
+**Test.** `a_slow_link_under_that_load_costs_others_under_a_second` has all 96 seeds again.

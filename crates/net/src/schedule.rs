@@ -7,6 +7,8 @@ use postern_wire::{BootTime, LinkId, Service};
 
 /// What each class may use of a turn, the node's work on its frames included.
 pub(crate) const SLICE: Duration = Duration::from_millis(2);
+/// Peers bring work that has begun, so they get more. But a whole read would take a starved thread a second.
+const NODE_VISIT_MAX: Duration = Duration::from_millis(10);
 
 /// In the order of service.
 #[derive(Clone, Copy)]
@@ -62,6 +64,11 @@ impl Schedule {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
+    /// Anyone can fill the other queues.
+    pub(crate) fn has_known_left(&self) -> bool {
+        self.queues[..Class::Door as usize].iter().any(|queue| !queue.is_empty())
+    }
+
     /// Since when the first in line has waited.
     pub(crate) fn oldest(&self, class: Class) -> Option<BootTime> {
         self.queues[class as usize].front()?.1
@@ -87,8 +94,12 @@ impl Schedule {
 
     /// Whether the present visit has taken a whole slice by itself. To cut a shorter one would send an honest
     /// caller's Hello to the back of the line, only because its handshake came last in a slice.
-    pub(crate) fn is_visit_overlong(&self, now: BootTime) -> bool {
-        now - self.visit_began >= SLICE
+    pub(crate) fn is_visit_overlong(&self, class: Class, now: BootTime) -> bool {
+        match class {
+            Class::Lease => false,
+            Class::Node => now - self.visit_began >= NODE_VISIT_MAX,
+            _ => now - self.visit_began >= SLICE,
+        }
     }
 }
 

@@ -41,10 +41,7 @@ pub(crate) fn snapshot(
     };
     let (reads, longest_wait) = (relay.read_load(), report.longest_wait_ms as f64 / 1e3);
     let saturation = report.saturated.then(|| {
-        format!(
-            "{} devices wait their turn for the disk, for up to {longest_wait:.0} s",
-            report.drains_waiting
-        )
+        format!("{} devices wait their turn to collect, for up to {longest_wait:.0} s", report.drains_waiting)
     });
     let (longest_turn, wakes) =
         (turns.longest[0].max(turns.longest[1]), report.wakes.clone().unwrap_or_default());
@@ -85,7 +82,11 @@ pub(crate) fn snapshot(
         .gauge("partitions", "Partitions that the relay has in custody", partitions(|_| true))
         .gauge("partitions_not_whole", "Partitions still to be merged from peers", partitions(|p| !p.whole))
         .gauge("drains_waiting", "Devices that wait their turn to collect", report.drains_waiting as f64)
-        .gauge("longest_wait_seconds", "The longest present wait for the disk", longest_wait)
+        .gauge(
+            "longest_wait_seconds",
+            "The longest present wait of a device for its turn or for the disk",
+            longest_wait,
+        )
         .gauge("reads_unfinished", "Reads that wait for the disk, or that it has", reads.unfinished as f64)
         .counter("reads", "Reads of records that were not in memory", reads.started)
         .counter("reads_cancelled", "Records that were no longer wanted by their turn", reads.cancelled)
@@ -117,6 +118,7 @@ pub(crate) fn snapshot(
             "Those among them for which the webhook answered 404 or 410",
             wakes.unknown_tokens as f64,
         )
+        .counter("devices_sent_on", "Devices sent on to a quicker custodian", relay.devices_sent_on())
         .counter("stored", "Bundles stored", report.stored)
         .counter("handed", "Bundles handed to devices", report.handed)
         .counter("repaired", "Bundles copied from peers by a merge", report.repaired)

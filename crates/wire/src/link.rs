@@ -140,6 +140,11 @@ pub trait Network {
         false
     }
 
+    /// Whether this turn has had no time for all that known callers and peers have sent, or the last for all writes.
+    fn is_backed_up(&self) -> bool {
+        false
+    }
+
     /// Whether bytes have come that wait for their turn to be read.
     fn has_unread(&self, _link: LinkId) -> bool {
         false

@@ -130,17 +130,17 @@ fn large_bundles_on_thin_links_hold_up_no_others_and_cross_twice() {
 #[test]
 fn a_slow_link_under_that_load_costs_others_under_a_second() {
     let play = |seed| postern_sim::run_scene(Scene::BusySlowMiddleLink, seed, false).failures;
-    let seeds = (0..96).into_par_iter().filter(|seed| *seed != SEED_OF_A_SLOW_ACCEPT);
-    assert_eq!(seeds.flat_map(play).collect::<Vec<_>>(), [""; 0]);
+    assert_eq!((0..96).into_par_iter().flat_map(play).collect::<Vec<_>>(), [""; 0]);
 }
 
-const SEED_OF_A_SLOW_ACCEPT: u64 = 56;
+#[test]
+fn phones_and_forwarded_mail_leave_a_starved_relay_and_come_back() {
+    assert_eq!(play_twelve(Scene::StarvedRelay), [""; 0]);
+}
 
 #[test]
-#[should_panic(expected = "custody-970")]
-fn so_it_does_in_the_remaining_seed() {
-    let failures = postern_sim::run_scene(Scene::BusySlowMiddleLink, SEED_OF_A_SLOW_ACCEPT, false).failures;
-    assert_eq!(failures, [""; 0], "custody-970");
+fn phones_do_not_swing_between_relays_that_are_all_starved() {
+    assert_eq!(play_twelve(Scene::AllStarved), [""; 0]);
 }
 
 #[test]

@@ -163,13 +163,18 @@ impl Links {
                 }
             }
             Input::Frame(Frame::Dismissal(dismissal), _) => {
-                let reason = dismissal.reason();
+                let (reason, is_serving) = (dismissal.reason(), link.serving);
                 if reason == Reason::InviteRefused && link.lease.is_some() && !parts.directory.has_joined() {
                     self.invite_refused = true;
                     parts.tx.emit(Event::JoinRefused { detail: dismissal.detail.escape_debug().collect() });
                 }
                 parts.take_own_card(&dismissal.card.unwrap_or_default())?;
-                self.dismissal = Some(reason);
+                if is_serving && reason == Reason::Busy {
+                    // Or the next custodian would have to send it again.
+                    self.take_backlog(parts, true)?;
+                }
+                self.dismissal =
+                    if is_serving || self.serving.is_none() { Some(reason) } else { self.dismissal };
                 self.end(parts, id, Fault::Failed);
             }
             Input::Frame(Frame::Recovered(pb::Recovered { key, ago_ms }), _) if link.serving => {

@@ -540,7 +540,13 @@ fn a_catch_up_commits_once_for_the_greeting_and_once_for_its_bundles() {
 
 #[test]
 fn gathered_bundles_are_stored_after_a_lull_or_a_second_or_when_the_link_ends() {
-    let endings: [fn(&mut Phone, Vec<Down>); 4] = [
+    let endings: [fn(&mut Phone, Vec<Down>); 5] = [
+        |bob, _| {
+            bob.hear(Down::Dismissal(postern_wire::pb::Dismissal {
+                reason: postern_wire::pb::Reason::Busy.into(),
+                ..Default::default()
+            }))
+        },
         |bob, _| bob.wait(millis(190)),
         |bob, more| {
             for parcel in more {

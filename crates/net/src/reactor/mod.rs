@@ -102,7 +102,7 @@ pub struct Reactor {
     schedule: Schedule,
     /// The link whose frames are being handed up, and when they were read.
     visiting: Option<(LinkId, BootTime)>,
-    /// Links of devices and strangers whose visit was cut short, and when the rest of their frames were read.
+    /// Links whose visit was cut short, and when the rest of their frames were read.
     interrupted: IdMap<LinkId, BootTime>,
     turn_began: BootTime,
     /// Its length, less the wait that followed.
@@ -114,6 +114,8 @@ pub struct Reactor {
     is_streaming: bool,
     dirty: Vec<LinkId>,
     dirty_devices: VecDeque<LinkId>,
+    /// The last flush did not get to all of those.
+    has_unwritten: bool,
     connected: VecDeque<LinkId>,
     drained: VecDeque<LinkId>,
     failed: VecDeque<(LinkId, io::Error)>,
@@ -164,6 +166,7 @@ impl Reactor {
             is_streaming: false,
             dirty: Vec::new(),
             dirty_devices: VecDeque::new(),
+            has_unwritten: false,
             connected: VecDeque::new(),
             drained: VecDeque::new(),
             failed: VecDeque::new(),
@@ -402,7 +405,9 @@ impl Reactor {
         let (id, at) = self.visiting.take()?;
         let link = self.links.get_mut(&id)?;
         // One read can bring thousands of frames, and the node's work on each counts against the slice.
-        if link.is_one_of_many() && (link.paused || self.schedule.is_visit_overlong(BootTime::now())) {
+        if link.is_one_of_many() && link.paused
+            || self.schedule.is_visit_overlong(link.class(), BootTime::now())
+        {
             self.interrupted.insert(id, at);
             self.enqueue(id);
             return None;

@@ -163,6 +163,10 @@ impl Network for Reactor {
         self.tempo.is_crowded()
     }
 
+    fn is_backed_up(&self) -> bool {
+        self.has_unwritten || self.schedule.has_known_left()
+    }
+
     fn has_unread(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| link.scheduled)
     }

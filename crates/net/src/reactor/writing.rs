@@ -45,6 +45,7 @@ impl Reactor {
             let Some(id) = self.dirty_devices.pop_front_if(|_| BootTime::now() < end) else { break };
             self.write(id);
         }
+        self.has_unwritten = !self.dirty_devices.is_empty();
     }
 
     fn end_gathering(&mut self, now: BootTime) {

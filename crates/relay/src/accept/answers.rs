@@ -58,6 +58,10 @@ impl Senders {
         submit.envelopes.iter().for_each(|item| self.refuse(route, item.ticket, Reason::Busy, 0));
     }
 
+    pub(super) fn awaits_answers(&self, session: LinkId) -> bool {
+        self.unanswered.get(&session).is_some_and(|count| *count > 0)
+    }
+
     pub(super) fn forget(&mut self, session: LinkId) {
         self.unanswered.remove(&session);
     }
@@ -213,8 +217,12 @@ impl Accepting<'_> {
     /// What was forwarded to the peer may be lost.
     pub(crate) fn ask_to_resubmit(&mut self, net: &mut Sockets, peer: RelayId) {
         for session in self.accepts.forwarded.remove(&peer).unwrap_or_default() {
-            self.accepts.uploads.leave(session, peer);
-            self.send_to_sender(net, Route::direct(session), ToDevice::Resubmit(pb::Resubmit {}));
+            self.send_again(net, session, peer);
         }
+    }
+
+    pub(super) fn send_again(&mut self, net: &mut Sockets, session: LinkId, avoiding: RelayId) {
+        self.accepts.uploads.leave(session, avoiding);
+        self.send_to_sender(net, Route::direct(session), ToDevice::Resubmit(pb::Resubmit {}));
     }
 }

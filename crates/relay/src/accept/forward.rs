@@ -10,9 +10,9 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{BundleId, DeviceId, Envelope, GrantId, LinkId, RelayId, WireError, chunk_count};
 use smallvec::SmallVec;
 
-use super::Accepting;
 use super::uploads::Ways;
 use super::watchers::Later;
+use super::{Accepting, Accepts};
 use crate::custody::Wanted;
 use crate::effect::Effect;
 use crate::fence::Sockets;
@@ -24,10 +24,6 @@ const ZONE_BIAS: Duration = Duration::from_millis(50);
 /// Stands for the lag of a custodian in another zone that has no link yet.
 const LAG_ABROAD: Duration = Duration::from_millis(150);
 
-/// What has been forwarded to a custodian that has turned out to lag by this much is asked for again, to go another way.
-const SLOW_FROM: Duration = Duration::from_millis(200);
-/// Senders submit all that is unanswered, so a lag that comes and goes must not make them do that often.
-const RECALL_INTERVAL: Duration = Duration::from_secs(30);
 const LINKS_REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Items by the relay that they go to. `None` is this one.
@@ -155,15 +151,9 @@ impl Accepting<'_> {
         };
         let is_custodian = |relay| self.view.layout.custodian(partition, relay).is_some();
         let taken = ways.pick(is_custodian, |relay| candidates().any(|it| it == relay));
-        let relay = taken.or_else(|| candidates().min_by_key(lag)).ok_or(Reason::NoSecondZone)?;
+        let quickest = || candidates().min_by_key(|it| (self.peers.is_slow(*it, self.view.now), lag(it)));
+        let relay = taken.or_else(quickest).ok_or(Reason::NoSecondZone)?;
         ways.note(relay);
-        if let Some(slow) = candidates().find(|it| *it != relay && zone_of(*it) == zone_of(self.view.own))
-            && lag(&slow) >= SLOW_FROM + 2 * net.delay(self.view.now)
-            && self.view.now >= self.accepts.may_recall_at
-        {
-            self.accepts.may_recall_at = self.view.now + RECALL_INTERVAL;
-            self.ask_to_resubmit(net, slow);
-        }
         match self.peers.reach(net, self.view, relay) {
             Some(link) if link.is_congested(net) => Err(Reason::Busy),
             Some(_) => Ok(Some(relay)),
@@ -181,6 +171,20 @@ impl Accepting<'_> {
     ) {
         self.accepts.forwarded.entry(relay).or_default().insert(route.session);
         self.send_forward(net, relay, route, sender, kind);
+    }
+
+    /// What has gone to a custodian that has turned slow is asked for again, to go another way. A sender that awaits only
+    /// receipts is left alone, since it would ask anew about all its edges.
+    pub(crate) fn recall_from_slow_peers(&mut self, net: &mut Sockets) {
+        for peer in self.peers.find_slow(self.view.now, net.delay(self.view.now)) {
+            let Accepts { forwarded, senders, uploads, .. } = &mut *self.accepts;
+            let is_waiting =
+                |session: &LinkId| senders.awaits_answers(*session) || uploads.uses(*session, peer);
+            let waiting = forwarded.get_mut(&peer).into_iter().flat_map(|all| all.extract_if(is_waiting));
+            for session in Vec::from_iter(waiting) {
+                self.send_again(net, session, peer);
+            }
+        }
     }
 
     /// A session may await receipts on any link that has carried its frames, for as long as it lasts.

@@ -57,7 +57,6 @@ pub(crate) struct Accepts {
     forwarded: IdMap<RelayId, IdSet<LinkId>>,
     uploads: Uploads,
     slowed: Slowed,
-    may_recall_at: BootTime,
     review_links_at: BootTime,
     is_crowded: bool,
     third_copies: ThirdCopies,

@@ -85,6 +85,11 @@ impl Uploads {
         self.0.get_mut(&session).into_iter().for_each(|it| it.is_starting_over = false);
     }
 
+    pub(super) fn uses(&self, session: LinkId, relay: RelayId) -> bool {
+        let mut all = self.0.get(&session).into_iter().flat_map(|it| it.bodies.values());
+        all.any(|(ways, _)| ways.relays.contains(&relay))
+    }
+
     /// The sender is being asked to start over, for what has gone to that relay.
     pub(super) fn leave(&mut self, session: LinkId, relay: RelayId) {
         let all = self.0.get_mut(&session).into_iter().flat_map(|it| it.bodies.values_mut());

@@ -92,6 +92,10 @@ impl Request {
         self.round.is_none() && matches!(self.progress, Progress::Met)
     }
 
+    pub(super) fn is_compared(&self) -> bool {
+        self.round.is_none() && self.progress.is_compared() == Ok(true)
+    }
+
     fn restart(&mut self, at: BootTime) {
         (self.progress, self.round) = (Progress::Uncompared { at, reason: None }, None);
     }

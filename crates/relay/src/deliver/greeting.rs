@@ -9,6 +9,7 @@ use postern_wire::{
     DEVICE_VERSION, DeviceId, GrantId, LinkId, Nonce, Pace, Partition, PublicKey, Signable, WireError,
 };
 
+use super::sending_on::move_time;
 use super::session::Stage;
 use super::{Delivering, Sessions};
 use crate::custody::SignedKind;
@@ -82,6 +83,7 @@ impl Delivering<'_> {
         session.has_custodians = hello.custodians;
         session.unlisted_formats = hello.formats.as_ref().filter(is_short).cloned().map(Box::new);
         session.wants_ends = hello.wants_ends;
+        session.move_time = move_time(hello);
         session.reminders_from =
             (GrantId::parse(&hello.reminders_from).unwrap_or_default(), hello.reminders_from_seq);
         session.reminder_bytes_left = if hello.reminder_bytes == 0 { u64::MAX } else { hello.reminder_bytes };
@@ -98,8 +100,11 @@ impl Delivering<'_> {
         let is_revoked = self.view.gate.revocations.is_device_revoked(device);
         // An old library takes a serving Welcome for success, and would dial again at once. But it needs one to check
         // that it is revoked, and a pointer to the custodians, which have the card that says so.
-        if served.is_none() && hello.is_below_floor() && is_custodian && !is_revoked {
+        let is_to_be_served = served.is_none() && is_custodian && !is_revoked;
+        if is_to_be_served && hello.is_below_floor() {
             return self.dismiss_for(net, link, Reason::UpdateNeeded);
+        } else if is_to_be_served && self.send_on_at_greeting(net, link, (device, partition), hello) {
+            return;
         }
         self.welcome(net, link, Some((device, partition)), Occasion::Asked);
         if !is_custodian {

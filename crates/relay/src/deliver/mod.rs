@@ -3,7 +3,8 @@
 //! 1. `session` takes the device's frames, `greeting` finds out who it is, and `serving` and `reviews` give it its turns.
 //! 2. `directory_sync` and `reminders` bring its grants and its own receipts up to date.
 //! 3. `stream` reads its mailbox in `order`, and hands each bundle to the fence with a permit.
-//!    If the disk is behind, a long mailbox waits in `line`, and `load` tells the device so. If the thread is, `overload` does.
+//!    If the disk or the thread is behind, a long mailbox waits in `line`, and `load` tells the device so. If all frames
+//!    wait, `overload` does. `sending_on` dismisses a device that another custodian would serve sooner.
 //!    `cutoffs` keeps bundles that are about to expire from ending each of the device's links.
 //!    `fetch` adds the pieces of the files that it asks for, and `leads` bounds what urgent edges gain.
 //! 4. `caught_up` says when nothing is missing, by `comparing` the mailbox with the co-custodians.
@@ -34,6 +35,7 @@ mod reviews;
 mod rewind;
 mod rotation;
 mod seconding;
+mod sending_on;
 mod serving;
 mod session;
 mod shortfall;
@@ -58,6 +60,7 @@ use self::lookouts::Lookouts;
 use self::overload::Overload;
 use self::reviews::Reviews;
 use self::seconding::Seconding;
+use self::sending_on::SendingOn;
 use self::session::Session;
 use self::stranded::Stranded;
 use crate::custody::Custody;
@@ -89,6 +92,7 @@ pub(crate) struct Sessions {
     load: Load,
     lookouts: Lookouts,
     overload: Overload,
+    sending_on: SendingOn,
     /// For each peer, and whether it should pass them on. Nobody waits for them, so they go once a tick.
     receipt_copies: BTreeMap<(RelayId, bool), Vec<pb::Acknowledgement>>,
     seconding: Seconding,

@@ -21,7 +21,7 @@ const OVERLOADED_AFTER: Duration = Duration::from_secs(2);
 /// One long pause is no overload.
 const STEP_MAX: Duration = Duration::from_millis(500);
 /// How often a device is told, while it waits or has just been heard.
-const TELL_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const TELL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Overload {

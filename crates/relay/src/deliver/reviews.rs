@@ -77,6 +77,7 @@ impl Delivering<'_> {
         }
         let left = &mut self.sessions.reviews.left;
         for link in work::counted(left.split_off(left.len().saturating_sub(REVIEWS_A_TICK)).into_iter()) {
+            self.review_custodian(net, link);
             if self.sessions.is_behind(now) {
                 self.tell_to_stay(net, link);
             }
@@ -99,7 +100,8 @@ impl Delivering<'_> {
         let concerns_all = std::mem::replace(&mut self.sessions.reviews.revocation, revocation) != revocation
             || is_closed
             || !self.sessions.reviews.troubled.is_empty()
-            || self.sessions.is_behind(now);
+            || self.sessions.is_behind(now)
+            || !self.sessions.sending_on.lasting_wait(now).is_zero();
         let Reviews { due, left, .. } = &mut self.sessions.reviews;
         left.extend(due.iter().filter(|(_, at)| concerns_all || **at <= now).map(|(link, _)| *link));
         self.sessions.cutoffs.forget_old(now);
@@ -129,7 +131,12 @@ impl Delivering<'_> {
         let has_trouble = is_closed
             || self.sessions.reviews.troubled.contains(&partition)
             || self.view.gate.revocations.is_device_suspended(device);
-        let is_waiting = session.request.as_ref().is_some_and(|request| has_trouble || !request.is_met());
+        // The line calls a session that waits for nothing else.
+        let is_in_line = session.stream.as_ref().is_some_and(Stream::only_waits_in_line);
+        let is_waiting = session
+            .request
+            .as_ref()
+            .is_some_and(|it| has_trouble || !(it.is_met() || is_in_line && it.is_compared()));
         let has_work = |stream: &mut Stream| {
             stream.unshare_old(now);
             stream.follow_cancellations(device, self.custody)

@@ -45,6 +45,8 @@ pub(super) struct Session {
     pub(super) heard_at: BootTime,
     pinged_at: BootTime,
     pub(super) tell_to_stay_at: BootTime,
+    /// What it would cost the device to go to another custodian.
+    pub(super) move_time: Duration,
     pub(super) beats: Beats,
     /// The signing key epoch and the bulletin that the device has.
     pub(super) has_seen: (u32, u64),
@@ -101,6 +103,7 @@ impl Sessions {
             heard_at: now,
             pinged_at: now,
             tell_to_stay_at: now,
+            move_time: Duration::MAX,
             beats: Beats::default(),
             has_seen: (0, 0),
             has_custodians: 0,

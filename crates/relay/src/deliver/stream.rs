@@ -325,6 +325,15 @@ impl Stream {
         self.reading.unshare_old(now);
     }
 
+    pub(super) fn only_waits_in_line(&self) -> bool {
+        self.is_in_line && self.reading.is_empty()
+    }
+
+    /// Whether it waits for a backlog of which it has read nothing.
+    pub(super) fn has_yet_to_drain(&self) -> bool {
+        self.only_waits_in_line() && !self.unplanned.is_empty()
+    }
+
     pub(super) fn waits_for_disk(&self) -> bool {
         self.is_in_line || self.reading.is_waiting()
     }
@@ -1105,6 +1114,7 @@ impl Delivering<'_> {
             let may_drain = is_called
                 || (stream.rotation.has_backlog()
                     && line.is_empty()
+                    && line.has_time()
                     && self.custody.mail_mut().has_room_to_drain());
             let context = &mut Context {
                 net,
@@ -1125,14 +1135,15 @@ impl Delivering<'_> {
             stream.pump(context);
             context.fence.flush(context.net, link);
             stream.note_progress(context);
-            line.charge(device, context.drained);
-            self.sessions.load.add(stream.ahead_bytes(net, link).saturating_sub(before));
+            let records = context.drained;
+            let bytes = stream.ahead_bytes(net, link).saturating_sub(before);
+            line.charge(device, records, bytes);
+            self.sessions.load.add(bytes);
             if !stream.rotation.has_mail() && stream.has_looked_at_all() {
                 self.sessions.leads.renew(device);
             }
             if stream.is_in_line {
-                let bundles = if stream.rotation.has_mail() { stream.bundles } else { u32::MAX.into() };
-                line.join(self.view.now, device, link, bundles);
+                line.join(self.view.now, device, link, stream.rotation.has_mail().then_some(stream.bundles));
             } else if !stream.has_more() {
                 line.finish(device);
             }

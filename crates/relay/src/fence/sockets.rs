@@ -77,6 +77,10 @@ impl<'a> Sockets<'a> {
         self.0.is_crowded()
     }
 
+    pub(crate) fn is_backed_up(&self) -> bool {
+        self.0.is_backed_up()
+    }
+
     pub(crate) fn has_unread(&self, link: LinkId) -> bool {
         self.0.has_unread(link)
     }

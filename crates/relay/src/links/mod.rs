@@ -18,5 +18,5 @@ mod window;
 pub(crate) use self::bulk::{Bulk, Frame, Lane, Origin};
 pub(crate) use self::carried::Carried;
 pub(crate) use self::lease::{Following, Uplink};
-pub(crate) use self::peers::{Caller, Peers, reply};
+pub(crate) use self::peers::{Caller, Peers, Waits, reply};
 pub(crate) use self::window::Window;

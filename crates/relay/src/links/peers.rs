@@ -1,5 +1,7 @@
 //! The links between relays: who is on them, and whether they are alive.
 
+mod waits;
+
 use std::time::Duration;
 
 use postern_wire::pb::peer_reply::Kind as Reply;
@@ -7,6 +9,8 @@ use postern_wire::pb::peer_request::Kind as Request;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, DeviceId, Hash, IdMap, IdSet, LinkId, Partition, PublicKey, RelayId, Release};
 
+use self::waits::Timing;
+pub(crate) use self::waits::Waits;
 use super::Bulk;
 use crate::coverage::Boot;
 use crate::custody::{Custody, SignedKind};
@@ -88,6 +92,7 @@ pub(crate) struct Outbound {
     round_trip: Duration,
     /// What its last two pings took, the newer first.
     pings: [Duration; 2],
+    timing: Timing,
     placement_epoch: u64,
     is_refusing: bool,
     has_slack: bool,
@@ -110,6 +115,7 @@ impl Outbound {
 
     pub(crate) fn ask(&mut self, net: &mut Sockets, request: Request) {
         self.is_in_use = true;
+        self.timing.requests_since_ping = self.timing.requests_since_ping.saturating_add(1);
         net.send(self.socket, &pb::PeerRequest { kind: Some(request) });
     }
 
@@ -157,6 +163,7 @@ impl Outbound {
         }
         self.ask(net, Request::Ping(pb::Ping::default()));
         (self.pinged_at, self.awaits_pong, self.is_in_use) = (now, true, false);
+        self.timing.requests_since_ping = 0;
     }
 }
 
@@ -180,6 +187,7 @@ pub(crate) struct Peers {
     inbound: IdMap<LinkId, Inbound>,
     last_ready_at: BootTime,
     look_up_at: BootTime,
+    is_choosing: bool,
     /// What goes ahead of each ping.
     shown: Option<pb::Shown>,
 }
@@ -443,6 +451,7 @@ impl Peers {
                 is_in_use: false,
                 round_trip: if is_in_zone { ROUND_TRIP_GUESS_IN_ZONE } else { ROUND_TRIP_GUESS },
                 pings: [ROUND_TRIP_GUESS; 2],
+                timing: Timing::default(),
                 placement_epoch: 0,
                 is_refusing: false,
                 has_slack: false,
@@ -561,7 +570,8 @@ impl Peers {
                 peer.wanted_at = now;
             }
             let is_quiet = link.is_in_use && now - link.heard_at >= BUSY_PING_INTERVAL;
-            let is_in_doubt = link.pings[0] >= link.pings[1] + SURPRISE;
+            let is_in_doubt = link.pings[0] >= link.pings[1] + SURPRISE
+                || link.is_worth_timing(now, self.is_choosing && peer.is_co_custodian);
             if !link.awaits_pong && (is_quiet || is_in_doubt || now - link.pinged_at >= interval) {
                 link.ping(net, now, self.shown.as_ref());
             }
@@ -570,14 +580,14 @@ impl Peers {
         dead.into_iter().for_each(|link| self.reset(net, now, link, effects));
     }
 
+    /// Completes the `pong` that says how busy this relay is.
     pub(crate) fn take_ping(
         &mut self,
         net: &mut Sockets,
         view: View,
         custody: &Custody,
         link: ServerLink,
-        ping: pb::Ping,
-        has_slack: bool,
+        pong: pb::Pong,
     ) {
         let oldest_signer = view.keys.oldest_signer();
         let is_behind = |inbound: &mut Inbound| {
@@ -593,8 +603,6 @@ impl Peers {
             );
         }
         let pong = pb::Pong {
-            token: ping.token,
-            has_slack,
             placement_epoch: view.layout.epoch,
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
@@ -603,6 +611,7 @@ impl Peers {
             is_blank: view.is_blank,
             is_stale: view.gate.open(view.now).is_err(),
             boot: Some(Boot::from(view.boot).0),
+            ..pong
         };
         reply(net, link, Reply::Pong(pong));
     }
@@ -646,6 +655,7 @@ impl Peers {
         let known = if link.is_ready { link.round_trip } else { ROUND_TRIP_GUESS };
         link.round_trip = (now - link.pinged_at).min(known + known / 4 + Duration::from_millis(1));
         link.is_refusing = pong.refusing() != Reason::Unspecified;
+        link.timing.take_pong(now, link.pings[0], &pong);
         link.bulk.window.note_ping(now, link.pings[0]);
         link.is_blank = pong.is_blank;
         link.is_full = pong.refusing() == Reason::DiskFull;

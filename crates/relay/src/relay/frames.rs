@@ -110,15 +110,16 @@ impl Relay {
         let Some(request) = request.kind else { return Ok(()) };
         match request {
             PeerRequest::Ping(ping) => {
-                let has_slack = self.releasing(self.now).is_ok() && !self.sessions.is_behind(self.now);
-                self.peers.take_ping(
-                    net,
-                    self.ledger.view(self.now),
-                    &self.custody,
-                    caller.link,
-                    ping,
-                    has_slack,
-                );
+                let is_releasing = self.releasing(self.now).is_ok();
+                let asker_late = self.peers.lateness(caller.relay, self.now, net.delay(self.now));
+                let pong = pb::Pong {
+                    token: ping.token,
+                    has_slack: is_releasing && !self.sessions.is_behind(self.now),
+                    waits: is_releasing.then(|| self.sessions.waits(self.now).into()),
+                    asker_late_ms: asker_late.as_millis() as u32,
+                    ..Default::default()
+                };
+                self.peers.take_ping(net, self.ledger.view(self.now), &self.custody, caller.link, pong);
                 self.uplink.guidance.ask(net, self.ledger.view(self.now), caller.link);
             }
             PeerRequest::Guidance(told) => {

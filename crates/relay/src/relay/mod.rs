@@ -320,12 +320,14 @@ impl Relay {
         following.tick_showing(net, peers);
         following.tick_detours(net, peers);
         self.carried.drop_strangers(net, self.ledger.view(self.now));
+        self.peers.set_choosing(self.sessions.has_long_waits(self.now));
         self.peers.tick(net, self.ledger.view(self.now), &mut self.effects);
         self.apply().fencing().fence_expiring(net);
         self.pass_on_effects(net);
         self.accepts.note_crowd(net.is_crowded());
         self.accept().end_outages();
         self.accept().end_idle_links(net);
+        self.accept().recall_from_slow_peers(net);
         self.accept().send_owed_receipts(net);
         self.sessions.send_receipt_copies(net, &mut self.peers);
         self.sessions.send_secondings(net, &mut self.peers);
@@ -388,6 +390,7 @@ impl Relay {
 
     /// Sessions with news and drains that have waited in line each get a slice. Returns whether any is left over.
     fn serve_sessions(&mut self, net: &mut Sockets) -> bool {
+        self.sessions.begin_serving(net, self.now);
         let slice = Slice::begin();
         while !slice.is_over()
             && let Some(link) = self.sessions.next_awake()
@@ -400,7 +403,7 @@ impl Relay {
         {
             self.charging(net, link, |relay, net| relay.deliver().serve(net, link, true));
         }
-        slice.is_over() || self.sessions.has_awake()
+        slice.is_over() || self.sessions.has_awake() || self.sessions.line_waits_for_turn()
     }
 
     /// If the link is a device's, the device pays for the work and for all its effects.

@@ -44,6 +44,11 @@ impl Relay {
         self.custody.store().read_load()
     }
 
+    /// How often a device has been sent on to a quicker custodian, since the boot.
+    pub fn devices_sent_on(&self) -> u64 {
+        self.sessions.devices_sent_on()
+    }
+
     /// How many devices have cost so much work that they are not heard for the moment.
     pub fn devices_resting(&self) -> usize {
         self.sessions.devices_resting()

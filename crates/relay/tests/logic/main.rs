@@ -40,6 +40,7 @@ mod retirement;
 mod rig;
 mod rivals;
 mod sample;
+mod sending_on;
 mod slow_peers;
 mod sorting;
 mod stopping;

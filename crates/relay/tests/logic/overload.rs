@@ -10,6 +10,7 @@ use crate::authority::{RECIPIENTS, SENDER};
 use crate::rig::{Device, Rig, collect};
 
 const LATE: Duration = Duration::from_millis(700);
+const TOO_SHORT_TO_MOVE: Duration = Duration::from_millis(500);
 
 /// In three seconds, after two in which the relays learn of each other's state.
 fn times_told_to_stay(rig: &mut Rig, phone: Device) -> usize {
@@ -26,10 +27,10 @@ fn times_told_to_stay(rig: &mut Rig, phone: Device) -> usize {
 fn phones_are_told_to_stay_only_where_no_other_custodian_would_serve_them_sooner() {
     let mut rig = Rig::new();
     let phone = rig.connect(0, SENDER);
-    rig.set_delay(0, LATE);
-    rig.set_delay(1, LATE);
+    rig.set_delay(0, TOO_SHORT_TO_MOVE);
+    rig.set_delay(1, TOO_SHORT_TO_MOVE);
     assert_eq!(times_told_to_stay(&mut rig, phone), 0);
-    rig.set_delay(2, LATE);
+    rig.set_delay(2, TOO_SHORT_TO_MOVE);
     assert_eq!(times_told_to_stay(&mut rig, phone), 3);
     rig.run(100);
     rig.told(phone);

@@ -30,6 +30,7 @@ struct Links {
     paused: BTreeSet<LinkId>,
     heard_at: Option<BootTime>,
     delay: Duration,
+    is_backed_up: bool,
     longest_frame: usize,
     /// For a distant device's link, the bytes written in each of the last steps, which are still on this host.
     in_flight: BTreeMap<LinkId, VecDeque<usize>>,
@@ -68,6 +69,9 @@ impl Network for Links {
     }
     fn delay(&self, _: BootTime) -> Duration {
         self.delay
+    }
+    fn is_backed_up(&self) -> bool {
+        self.is_backed_up
     }
     fn trust(&mut self, _: LinkId) {}
     fn pause(&mut self, link: LinkId) {
@@ -508,6 +512,10 @@ impl Rig {
 
     pub(crate) fn set_delay(&mut self, relay: usize, delay: Duration) {
         self.members[relay].links.delay = delay;
+    }
+
+    pub(crate) fn set_backed_up(&mut self, relay: usize, is_backed_up: bool) {
+        self.members[relay].links.is_backed_up = is_backed_up;
     }
 
     pub(crate) fn is_connected(&self, Device(relay, link): Device) -> bool {

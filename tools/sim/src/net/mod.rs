@@ -57,6 +57,8 @@ pub(crate) struct Station {
     pub(crate) forger: Option<Box<Forger>>,
     pub(crate) socket_writes: u64,
     pub(crate) is_crowded: bool,
+    /// How long a throttle makes frames wait.
+    pub(crate) delay: Micros,
     sockets: Vec<SocketId>,
     /// One entry for each arrived and unread item.
     readable: VecDeque<SocketId>,
@@ -136,6 +138,7 @@ impl Internet {
             forger: None,
             socket_writes: 0,
             is_crowded: false,
+            delay: 0,
             sockets: Vec::new(),
             readable: VecDeque::new(),
             unflushed: Vec::new(),
@@ -159,6 +162,10 @@ impl Internet {
 
     pub(crate) fn has_readable(&self, host: HostId) -> bool {
         !self.stations[host].readable.is_empty()
+    }
+
+    pub(crate) fn count_readable(&self, host: HostId) -> usize {
+        self.stations[host].readable.len()
     }
 
     pub(crate) fn has_unflushed(&self, host: HostId) -> bool {

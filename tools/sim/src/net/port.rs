@@ -31,6 +31,14 @@ impl Network for Port<'_> {
         self.net.stations[self.host].is_crowded
     }
 
+    fn delay(&self, _: BootTime) -> Duration {
+        Duration::from_micros(self.net.stations[self.host].delay)
+    }
+
+    fn is_backed_up(&self) -> bool {
+        self.net.has_readable(self.host)
+    }
+
     fn dial_by(
         &mut self,
         approach: Approach,

@@ -359,7 +359,7 @@ pub(super) fn end(world: &mut World, phones: &[HostId]) -> Option<()> {
     world.run_for(12 * SECOND).then_some(())
 }
 
-fn relay_of(world: &mut World, zone: usize) -> HostId {
+pub(super) fn relay_of(world: &mut World, zone: usize) -> HostId {
     world.relays().into_iter().find(|&relay| world.hosts[relay].zone == zone).expect("each zone has a relay")
 }
 
@@ -390,7 +390,7 @@ fn busy_traffic(world: &mut World, senders: &[HostId], span: Micros) -> Option<(
     send_every(world, senders, 5 * MS, span)
 }
 
-fn send_every(world: &mut World, senders: &[HostId], gap: Micros, span: Micros) -> Option<()> {
+pub(super) fn send_every(world: &mut World, senders: &[HostId], gap: Micros, span: Micros) -> Option<()> {
     let until = world.now() + span;
     while world.now() < until {
         let sender = world.dice.pick(senders)?;

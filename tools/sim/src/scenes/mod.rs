@@ -5,6 +5,7 @@ mod detours;
 mod failover;
 mod full_disks;
 mod incident;
+mod starved;
 mod storm;
 mod triples;
 mod whole_fleet;
@@ -84,6 +85,10 @@ pub enum Scene {
     BusySlowMiddleDisk,
     /// The slow link, under that load
     BusySlowMiddleLink,
+    /// One relay gets too little of a core for the copies that it is sent, and then recovers
+    StarvedRelay,
+    /// Every relay has so little of a core that frames wait for half a second
+    AllStarved,
     /// Three phones each send 4 MB, with 10 Mbit/s between the zones
     ThinLinks,
     /// The same, at relays whose segments are tiny
@@ -128,6 +133,8 @@ impl Scene {
             Self::BusySlowMiddleDisk => failover::slow_middle_disk(world, failover::Load::Busy),
             Self::SlowMiddleLink => failover::slow_middle_link(world, failover::Load::Quiet),
             Self::BusySlowMiddleLink => failover::slow_middle_link(world, failover::Load::Busy),
+            Self::StarvedRelay => starved::one(world),
+            Self::AllStarved => starved::all(world),
             Self::ThinLinks => failover::thin_links(world, false),
             Self::ThinLinksAndTinyStores => failover::thin_links(world, true),
             Self::OvertakenGrant => overtaken_grant(world),

@@ -4,6 +4,7 @@
 use postern_device::Mode;
 use postern_history::Event;
 
+use super::starved::count_moves;
 use crate::clock::{MS, SECOND};
 use crate::script::{add_phones, await_cluster, found, open_order, wait};
 use crate::world::World;
@@ -60,6 +61,8 @@ pub(crate) fn play(world: &mut World) -> Option<()> {
     })?;
     let (Tally { handed, reads, .. }, bundles) = (tally(world), DRAINS * BUNDLES + SHORT_BUNDLES + 1);
     demand(world, handed == bundles, format!("{bundles} bundles were handed over {handed} times"))?;
+    let moves = count_moves(world);
+    demand(world, (DRAINS / 4..=2 * DRAINS).contains(&moves), format!("phones were sent on {moves} times"))?;
     let reads = reads - reads_before;
     demand(world, reads <= bundles, format!("{bundles} bundles took {reads} reads"))?;
     world.run_for(11 * SECOND).then_some(())?;

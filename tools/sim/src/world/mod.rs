@@ -233,6 +233,7 @@ impl World {
         }
         let due = node.poll(&mut Port { net: &mut self.net, host: id, now }, now);
         host.throttle.charge_step(true_now);
+        self.net.stations[id].delay = host.throttle.delay(true_now, self.net.count_readable(id));
         let due = host.clock.when(due).max(true_now + 20);
         self.turn_by(id, due);
         if self.net.has_readable(id) {

@@ -4,6 +4,8 @@ use crate::clock::{MS, Micros};
 
 /// A real shell ends a turn after its time slice, however slow the machine.
 const TURN_MAX: Micros = 500 * MS;
+/// Most turns take so many, if they are there.
+const EVENTS_A_TURN: Micros = 64;
 
 #[derive(Default)]
 pub(crate) struct Throttle {
@@ -15,6 +17,12 @@ pub(crate) struct Throttle {
 impl Throttle {
     pub(super) fn charge_step(&mut self, turn_began: Micros) {
         self.busy_until = (self.busy_until.max(turn_began) + self.step_cost).min(turn_began + TURN_MAX);
+    }
+
+    /// For the end of a turn: how long an event that came now would wait behind it, and behind those `unread`.
+    pub(super) fn delay(&self, turn_began: Micros, unread: usize) -> Micros {
+        self.put_off(turn_began) - turn_began
+            + unread as Micros * self.step_cost.min(TURN_MAX / EVENTS_A_TURN)
     }
 
     /// When a turn that is wanted then can begin.

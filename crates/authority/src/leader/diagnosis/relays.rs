@@ -122,8 +122,8 @@ fn saturated(view: View) -> Option<Problem> {
     let seconds = reports.iter().map(|report| report.longest_wait_ms / 1_000).max()?;
     let devices = count(reports.iter().map(|report| report.drains_waiting as usize).sum(), "device");
     let message = format!(
-        "{}: the disk cannot keep up, with {devices} in line and waits of up to {seconds} s; a restart will not \
-         help, so if this lasts, use a faster disk or add a relay to the zone",
+        "{}: the disk or the processor cannot keep up, with {devices} in line and waits of up to {seconds} s; a restart will not \
+         help, so if this lasts, use a faster machine or add a relay to the zone",
         subject(view, &ids)
     );
     Some(problem("relay_saturated", message, None))
