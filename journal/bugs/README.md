@@ -174,7 +174,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-502 | closed | [one sender's short queues stop everyone else's long bundles](custody-502-short-queues-pass-the-share.md) | [test_one_sender_takes_the_room_of_all_others](../../regressions/tests/relays/test_one_sender_takes_the_room_of_all_others.py) |
 | custody-580 | **open** | [thinly spread space does not come back in ten minutes (open)](custody-580-thinly-spread-space.md) | `a_scattered_third_comes_back_in_ten_minutes_for_two_bytes_written_a_byte`, `the_space_of_a_scattered_fifth_that_was_collected_comes_back_in_ten_minutes` |
 | custody-581 | closed | [receipts in a file that stayed unreadable were not fetched again](custody-581-unreadable-receipts.md) | `receipts_that_stay_unreadable_are_fetched_from_a_peer` |
-| custody-582 | **open** | [forwarded backlogs can be refused, and uploaded again (open)](custody-582-forwarded-backlogs-are-refused.md) | `nor_is_anything_refused_that_another_relay_forwards` |
+| custody-582 | **open** | [forwarded backlogs could be refused, and uploaded again](custody-582-forwarded-backlogs-are-refused.md) | `nor_is_anything_refused_that_another_relay_forwards` |
 | custody-601 | closed | [cancelled payloads kept their space and their sender's share](custody-601-cancelled-payloads-stay.md) | `a_cancelled_payload_leaves_its_senders_share_for_good_and_its_neighbours_stay` |
 | custody-602 | closed | [a restart charged freed chunks to their sender](custody-602-restart-charges-freed-chunks.md) | `a_restart_charges_nobody_for_chunks_that_were_freed` |
 | custody-608 | closed | [`status` missed a certificate for another host](custody-608-certificate-for-another-host.md) | [test_status_misses_a_certificate_for_another_host](../../regressions/tests/relays/test_status_misses_a_certificate_for_another_host.py) |

@@ -1,11 +1,13 @@
-# custody-582: forwarded backlogs can be refused, and uploaded again (open)
+# custody-582: forwarded backlogs could be refused, and uploaded again
 
 **Found by** the author of [custody-213](custody-213-backlogs-were-refused.md)'s fix, as what it left.
 
-**How it shows.** Backlogs of over 48 MiB in all come through a relay that forwards within its zone, and the links between zones are slower. The custodian refuses the rest, and its senders upload that again. Nothing is lost.
+**How it showed.** Backlogs of over 48 MiB in all came through a relay that forwards within its zone, and the links between zones were slower. The custodian refused the rest, and its senders uploaded that again. Nothing was lost.
 
-**Cause.** A custodian slows a sender by not reading its link. A forwarder's link carries other senders too, and no frame asks it to slow one of them.
+**Cause.** A custodian slows a sender by not reading its link. A forwarder's link carries other senders too, and no frame asked it to slow one of them.
 
-**Open.** No fix has been tried. It needs such a frame.
+**Fix.** `Forwarded.is_slowed` asks for that, and lets the sender go again. The word lapses once the forwarder would send nothing to that custodian. A pause for a fixed time needs no state, but each end of it lets a socket's worth through, which a thin link cannot carry.
 
-**Test.** `nor_is_anything_refused_that_another_relay_forwards` is expected to fail.
+**Left.** In simulated time, a quarter of a backlog that met a suddenly fast link was refused. That is not traced.
+
+**Test.** `nor_is_anything_refused_that_another_relay_forwards`.

@@ -182,8 +182,8 @@ impl Accepting<'_> {
 
     pub(crate) fn send_to_sender(&mut self, net: &mut Sockets, route: Route, kind: ToDevice) {
         if let Some(via) = route.via {
-            let forwarded =
-                pb::Forwarded { session: route.session.0, frame: Some(pb::ToDevice { kind: Some(kind) }) };
+            let frame = Some(pb::ToDevice { kind: Some(kind) });
+            let forwarded = pb::Forwarded { session: route.session.0, frame, is_slowed: None };
             net.send(via, &pb::PeerReply { kind: Some(pb::peer_reply::Kind::Forwarded(forwarded)) });
             return;
         }
@@ -198,8 +198,11 @@ impl Accepting<'_> {
     }
 
     /// Only answers and receipts pass: a parcel must go through this relay's own gate.
-    pub(crate) fn pass_to_device(&mut self, net: &mut Sockets, forwarded: pb::Forwarded) {
+    pub(crate) fn pass_to_device(&mut self, net: &mut Sockets, peer: RelayId, forwarded: pb::Forwarded) {
         let session = LinkId(forwarded.session);
+        if let Some(is_slowed) = forwarded.is_slowed {
+            return self.follow_slowing(net, peer, session, is_slowed);
+        }
         match forwarded.frame.and_then(|frame| frame.kind) {
             Some(ToDevice::Receipts(_) | ToDevice::Watched(_) | ToDevice::AcceptanceWanted(_))
                 if net.backlog(session) > RECEIPT_BACKLOG_BYTES_MAX => {}

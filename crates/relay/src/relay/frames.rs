@@ -198,7 +198,7 @@ impl Relay {
             PeerReply::Mark(_) => {
                 self.peers.link(peer).into_iter().for_each(|link| link.ask(net, PeerRequest::MarkSeen(true)))
             }
-            PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, forwarded),
+            PeerReply::Forwarded(forwarded) => self.accept().pass_to_device(net, peer, forwarded),
             PeerReply::Merged(merged) => self.repair().take_merged(net, peer, merged)?,
             PeerReply::Cleared(clear) => self.record().take_cleared(Some(peer), &clear)?,
             PeerReply::Statement(statement) => self.record().take_statement(net, peer, statement),

@@ -29,7 +29,6 @@ fn it_is_slowed_before_anything_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "custody-582")]
 fn nor_is_anything_refused_that_another_relay_forwards() {
     let (mut rig, body) = (Rig::cold(postern_store::MemoryDisk::new(0), Default::default()), [1; 15_000]);
     rig.run(400);
@@ -48,7 +47,9 @@ fn nor_is_anything_refused_that_another_relay_forwards() {
             rig.run(1);
         }
         if rig.is_paused(sender) {
-            return;
+            rig.apart.clear();
+            rig.run(100);
+            return assert!(!rig.is_paused(sender));
         }
     }
     let refusals = rig.told(sender).into_iter().flat_map(|frame| match frame {
