@@ -6,7 +6,7 @@ use std::time::Duration;
 use postern_wire::{RelayId, pb};
 
 use crate::peers::{LinkCost, Peers};
-use crate::{Duty, Pace, Relay, STUCK_AFTER, Situation, ZONES};
+use crate::{Duty, Pace, Relay, STUCK_AFTER, Situation, Strain, ZONES};
 
 /// A relay that has been silent for less than this is up. It reports about once a second.
 const UP_WITHIN: Duration = Duration::from_secs(4);
@@ -47,7 +47,7 @@ impl Member<'_> {
     }
 
     pub(crate) fn can_receive(&self) -> bool {
-        self.can_step_in() && self.relay.pace == Pace::Sound
+        self.can_step_in() && self.relay.pace == Pace::Sound && self.relay.strain == Strain::None
     }
 
     /// A slow disk is better than none.
@@ -345,6 +345,7 @@ impl<'a> Layout<'a> {
                 (
                     !fits(member),
                     self.members[*member].relay.pace,
+                    self.members[*member].relay.strain != Strain::None,
                     cost.excess,
                     weight + cost.new_links as u64 * (share.weight() + lightest / 16),
                 )
@@ -418,6 +419,7 @@ fn members<'a>(situation: &Situation<'a>, present: &'a pb::Placement) -> Vec<Mem
             back_for: None,
             report: None,
             pace: Pace::Sound,
+            strain: Strain::None,
         },
     });
     let mut relays: Vec<_> = placed.collect();

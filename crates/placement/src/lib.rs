@@ -14,6 +14,7 @@ mod heirs;
 mod layout;
 mod peers;
 mod repair;
+mod strain;
 mod traffic;
 mod trim;
 mod unplaced;
@@ -28,6 +29,7 @@ pub use boots::BootRecord;
 pub use disk::{DiskRecord, Pace};
 use layout::Layout;
 pub use peers::PEERS_MAX;
+pub use strain::{Strain, StrainRecord};
 pub use traffic::Traffic;
 pub use unplaced::Unplaced;
 pub use vacancy::VACATE_AFTER;
@@ -76,6 +78,7 @@ pub struct Relay<'a> {
     /// Its latest report to this leader.
     pub report: Option<&'a pb::RelayReport>,
     pub pace: Pace,
+    pub strain: Strain,
 }
 
 #[derive(Debug, Clone)]
@@ -120,6 +123,10 @@ pub fn plan(situation: &Situation) -> Plan {
         balance::drain(&mut layout);
         // Seats that are only lent say nothing of how loads and links will be.
         if !layout.shares.iter().any(|share| share.has_resting_heir) {
+            // A relay needs a while to show whether the last wave was enough.
+            if situation.unchanged_for >= WAVE_WAIT {
+                strain::shed(&mut layout);
+            }
             balance::even_out(&mut layout);
             trim::trim_links(&mut layout);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use postern_placement::{BootRecord, DiskRecord, Pace, Situation, Traffic, Unplaced, plan};
+use postern_placement::{BootRecord, DiskRecord, Pace, Situation, StrainRecord, Traffic, Unplaced, plan};
 use postern_wire::limits::LEASE_WAIT_OUT;
 use postern_wire::{BootTime, Message, RelayId, Statement, Time, pb};
 
@@ -50,6 +50,7 @@ pub(super) struct RelayTracker {
     traffic: Traffic,
     disks: BTreeMap<RelayId, DiskRecord>,
     boots: BTreeMap<RelayId, BootRecord>,
+    strains: BTreeMap<RelayId, StrainRecord>,
     /// Silence counts from here at the earliest, so that the authority's outage counts against no relay.
     since: BootTime,
     began: BootTime,
@@ -75,6 +76,7 @@ impl RelayTracker {
             traffic: Traffic::default(),
             disks: BTreeMap::new(),
             boots: BTreeMap::new(),
+            strains: BTreeMap::new(),
             since: now,
             began: now,
             planned_at: now,
@@ -105,6 +107,7 @@ impl RelayTracker {
     pub(super) fn take_report(&mut self, relay: RelayId, report: pb::RelayReport, now: BootTime) {
         self.traffic.observe(now, relay, &report);
         self.disks.entry(relay).or_default().observe(now, &report);
+        self.strains.entry(relay).or_default().observe(now, &report);
         self.runs.entry(relay).or_default().note(&report.boot, now);
         self.reports.insert(relay, (report, now));
     }
@@ -237,6 +240,7 @@ impl RelayTracker {
             card,
             duty: duty(relay, time),
             pace: self.pace(*id).max(self.pace_by_boots(*id, now)),
+            strain: self.strains.get(id).map(StrainRecord::strain).unwrap_or_default(),
             silent_for: silent_for(id),
             back_for: self.missed.get(id).map(|missed| now - *missed),
             report: self.reports.get(id).filter(|(_, at)| *at >= self.since).map(|(report, _)| report),

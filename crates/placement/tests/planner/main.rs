@@ -27,6 +27,47 @@ fn the_first_placement_is_even_and_has_few_peers_at_any_size() {
 }
 
 #[test]
+fn no_two_peers_have_much_of_a_relays_first_partitions() {
+    for (per_zone, partitions, percent) in [(2, 256, 40), (3, 256, 20), (20, 1024, 10), (20, 16_384, 10)] {
+        let world = World::new(per_zone, partitions);
+        let custodians = world.custodians();
+        let most = custodians
+            .iter()
+            .step_by(partitions / 256)
+            .map(|triple| custodians.iter().filter(|it| *it == triple).count())
+            .max();
+        assert!(
+            most <= Some(partitions / per_zone * percent / 100),
+            "{most:?} of {partitions} at {per_zone} a zone"
+        );
+    }
+}
+
+#[test]
+fn a_relay_that_stays_behind_sheds_partitions_until_it_keeps_up_and_gets_them_back_much_later() {
+    for (keeps_up_with, kept) in [(40, 30..=40), (0, 16..=20)] {
+        let mut world = World::new(4, 256);
+        world.relays[0].keeps_up_with = keeps_up_with;
+        world.run(115);
+        assert_eq!(world.moves, 0);
+        world.run(600);
+        assert!(kept.contains(&world.held_by(0).len()), "{:?}", world.counts());
+        assert_eq!(world.moves, 64 - world.held_by(0).len());
+        world.relays[0].keeps_up_with = usize::MAX;
+        world.run(1_000);
+        assert_even(&world, 10);
+    }
+}
+
+#[test]
+fn nothing_moves_in_a_zone_that_is_mostly_behind() {
+    let mut world = World::new(3, 256);
+    [0, 3].into_iter().for_each(|relay| world.relays[relay].keeps_up_with = 0);
+    world.run(600);
+    assert_eq!(world.moves, 0);
+}
+
+#[test]
 fn nothing_is_placed_until_three_zones_have_a_relay() {
     let mut world = World::new(0, 16);
     [0, 0, 1].into_iter().for_each(|zone| world.add(zone));

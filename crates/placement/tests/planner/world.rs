@@ -22,6 +22,9 @@ pub(crate) struct Model {
     /// What a sync takes while it has partitions.
     pub sync_ms: u64,
     disk: postern_placement::DiskRecord,
+    /// Its processor is behind while it has more partitions.
+    pub keeps_up_with: usize,
+    strain: postern_placement::StrainRecord,
     /// Other files have filled its disk since it became whole.
     pub is_filled: bool,
     /// It answers the authority, and no peer.
@@ -75,6 +78,8 @@ impl World {
             stuck_at: None,
             sync_ms: 1,
             disk: Default::default(),
+            keeps_up_with: usize::MAX,
+            strain: Default::default(),
             is_filled: false,
             is_withdrawn: false,
             heard,
@@ -155,6 +160,7 @@ impl World {
                 card: &relay.card,
                 duty: relay.duty,
                 pace: relay.disk.pace(),
+                strain: relay.strain.strain(),
                 silent_for: Duration::from_secs(self.now - relay.heard),
                 back_for: relay.missed.map(|missed| Duration::from_secs(self.now - missed)),
                 report: relay.report.as_ref(),
@@ -226,6 +232,8 @@ impl World {
             }
         }
         for (relay, mut report) in self.relays.iter_mut().zip(reports) {
+            report.overload_ms = if report.partitions.len() > relay.keeps_up_with { 500 } else { 0 };
+            relay.strain.observe(BootTime(Duration::from_secs(self.now)), &report);
             if let Some(disk_bytes) = relay.disk_bytes {
                 let held_bytes = report.partitions.iter().map(|it| it.bundle_bytes).sum::<u64>();
                 report.disk_full = held_bytes > disk_bytes;

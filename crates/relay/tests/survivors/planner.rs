@@ -73,6 +73,7 @@ impl Faults {
             back_for: None,
             report: Some(&reports[zone]),
             pace: Pace::Sound,
+            strain: Default::default(),
         });
         let custody =
             pb::Custody { custodians: vec![0, 1, 2], since: vec![1; 3], vacancy, ..Default::default() };
