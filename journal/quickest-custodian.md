@@ -44,7 +44,7 @@ The measure is in the logic, so it holds however the process spreads its work ov
 An age does not fall when the last in line leaves. The wait is now the records in line over the line's pace. Only the last leave, and what has left counts against the others until their pongs show it.
 
 **That twice the wait is margin enough.** On a starved host each relay's wait swung between 0.1 and 2 s. Whichever was worst sent all its phones on, and their greetings made the next one worst: 16,450 dismissals, and 186,000 bundles in 75 s.
-A relay now tells the longest of its recent waits, and one with a line must be eight times quicker. A like run then had 152 dismissals and 590,000 bundles.
+A relay now tells the longest of its recent waits, and one with a line, or with waits of 0.3 s, must be eight times quicker. A like run then had 152 dismissals and 590,000 bundles.
 
 ## Forwarded mail
 

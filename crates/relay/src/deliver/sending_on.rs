@@ -32,7 +32,7 @@ const SLOW_FOR_MAX: Duration = Duration::from_secs(32);
 const MOVES_A_TICK: u32 = 128;
 /// Waits swing widely on a starved machine, so peers are told the longest of late. It fades by one part in so many a tick.
 const PEAK_FADING: u32 = 64;
-/// A custodian that has a line has no time to spare. Phones go there only from a relay that is this many times slower.
+/// A custodian with a line or long waits has no time to spare. Phones go there only from a relay this many times slower.
 const BUSY_FACTOR: u32 = 8;
 /// So many of the last in line are asked whether they can move.
 const LAST_IN_LINE: usize = 8;
@@ -141,8 +141,10 @@ impl Delivering<'_> {
 
     fn is_outdone(&self, partition: Partition, move_time: Duration) -> bool {
         let own = self.sessions.sending_on.lasting_wait(self.view.now);
-        let is_better =
-            |Waits { live, line }| repays(move_time, own, (live + line).min(live * BUSY_FACTOR / 2));
+        let is_better = |Waits { live, line }| {
+            let if_busy = live * BUSY_FACTOR / 2;
+            repays(move_time, own, if live < MOVE_TIME { if_busy.min(live + line) } else { if_busy })
+        };
         own >= move_time && self.other_waits(partition).any(is_better)
     }
 
