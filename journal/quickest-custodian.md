@@ -50,6 +50,15 @@ A relay now tells the longest of its recent waits, and one with a line, or with 
 
 A forwarder went by the last two pongs, which a crawling peer does not send, and recalled mail once in 30 s for all peers together. That was also [custody-970](bugs/custody-970-slow-accept-beside-a-slow-link.md).
 Now one late ping marks a peer as slow, until it has been quick for 5 s. Only senders that await an answer are asked to submit again, which makes a false alarm cheap.
+In that bug's seed the longest accept fell from 1,104 to 645 ms.
+
+## Placement
+
+The first placement had four lanes, so a relay was in four triples. In a zone of three, two lanes coincided, and one triple had half of a relay's mail.
+It now has every lane whose three arcs are within two of each other: 19 triples on about ten peers. A reach of three would give 37, but its 14 peers would leave repair no room under the limit of 16.
+No single peer has less of a relay's mail than before: the nearest has 5 parts in 19. What shrinks is the share that waits when two relays are slow or down together. The gain was not measured under load.
+
+A relay whose processor is behind for two minutes sheds a quarter of its load at a time. The rule for slow disks moves everything, but here a busy partition may be the cause, and would then empty one relay after another.
 
 ## Figures
 
@@ -63,3 +72,5 @@ Seconds: the p99, with the longest in brackets. Each row is one run with seed 91
 | With the first form | 2.0 (4.1) | 2.5 (5.4) | 0.53 (0.85) | 16 |
 
 At four or five times capacity, accepts had a p99 of 4.3 s: one turn's share for drains then takes 150 ms.
+
+In the simulator's `starved-relay`, an earlier form had a longest accept of 2.1 s and a longest live delivery of 1.8 s over 12 seeds. No run shows what each change gains by itself.
