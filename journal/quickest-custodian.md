@@ -38,6 +38,9 @@ The measure is in the logic, so it holds however the process spreads its work ov
 | A verdict of `busy` | The old relay streams on while the new one starts, so mail comes twice. A phone that only sends gets no verdict |
 | **A dismissal as `busy`** | Chosen. It comes behind all that was written, and the slow relay spends nothing more on that phone. A phone that can reach no other is served at its fourth try |
 
+Receipts that cross a dismissal are lost with the link, and their bundles come again. One seed of `storm` showed that, so a phone leaves the line only if it has been handed nothing.
+A slow relay still dismisses those that have, unless they have a budget or wait for their own link.
+
 ## Swinging: two wrong guesses
 
 **That a line's wait is the age of its oldest drain.** All 22 phones of the simulator's `storm` went to the next relay, and round again. In *overload* 2,067 reconnects had 1,777 dismissals.
@@ -73,4 +76,4 @@ Seconds: the p99, with the longest in brackets. Each row is one run with seed 91
 
 At four or five times capacity, accepts had a p99 of 4.3 s: one turn's share for drains then takes 150 ms.
 
-In the simulator's `starved-relay`, an earlier form had a longest accept of 2.1 s and a longest live delivery of 1.8 s over 12 seeds. No run shows what each change gains by itself.
+In the simulator's `starved-relay`, the longest accept of 12 seeds took 2.2 s, and the longest live delivery 1.7 s. No run shows what each change gains by itself.

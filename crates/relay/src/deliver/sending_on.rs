@@ -2,7 +2,7 @@
 //!
 //! A handshake has a share of each turn to itself, so a phone cannot tell a queue by it. The relay knows its own waits
 //! and its co-custodians', and dismisses the phone as *busy*. That word comes behind all mail that was written, and the
-//! phone tells the next custodian what it has, so nothing is downloaded twice.
+//! phone tells the next custodian what it has, so only bundles whose receipts were on their way can come twice.
 
 use std::time::Duration;
 

@@ -117,6 +117,7 @@ pub(super) struct Stream {
     has_hurried: bool,
     /// It could take more, but has not been called.
     is_in_line: bool,
+    has_written: bool,
     /// Since when it has written nothing because of the disk.
     pub(super) waiting_since: Option<BootTime>,
     blocked: Vec<GrantId>,
@@ -277,6 +278,7 @@ impl Stream {
             is_cut_short: false,
             has_hurried: false,
             is_in_line: false,
+            has_written: false,
             waiting_since: None,
             blocked: Vec::new(),
             behind: Vec::new(),
@@ -329,9 +331,9 @@ impl Stream {
         self.is_in_line && self.reading.is_empty()
     }
 
-    /// Whether it waits for a backlog of which it has read nothing.
+    /// Whether it waits for a backlog of which it has read nothing, and no receipt can be on its way.
     pub(super) fn has_yet_to_drain(&self) -> bool {
-        self.only_waits_in_line() && !self.unplanned.is_empty()
+        self.only_waits_in_line() && !self.unplanned.is_empty() && !self.has_written
     }
 
     pub(super) fn waits_for_disk(&self) -> bool {
@@ -481,7 +483,7 @@ impl Stream {
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
-                (self.waiting_since, self.may_be_ahead) = (None, true);
+                (self.waiting_since, self.may_be_ahead, self.has_written) = (None, true, true);
             }
             if self.rotation.is_empty() {
                 self.look_behind();
