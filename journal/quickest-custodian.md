@@ -74,6 +74,8 @@ Seconds: the p99, with the longest in brackets. Each row is one run with seed 91
 | *Crawling*, before | 3.5 (10) | 8.3 (14) | 0.46 (0.56) | 22 |
 | With the first form | 2.0 (4.1) | 2.5 (5.4) | 0.53 (0.85) | 16 |
 
-At four or five times capacity, accepts had a p99 of 4.3 s: one turn's share for drains then takes 150 ms.
+The later forms were only run while the host took much, with no run of the old code beside them, and the driver up to 3 s late in *crawling*.
+In two such runs, *overload* had accept p99s of 4.3 and 3.5 s, and live delivery p99s of 4.1 and [68 s](bugs/custody-1020-live-mail-waits-in-deep-overload.md). Neither had caught all phones up after 75 s.
+*Crawling* then began with that backlog, and its longest accepts took 13 and 12 s.
 
 In the simulator's `starved-relay`, the longest accept of 12 seeds took 2.2 s, and the longest live delivery 1.7 s. No run shows what each change gains by itself.

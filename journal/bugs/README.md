@@ -187,6 +187,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-902 | closed | [an order's header goes out while only an unheard custodian has the accepted order](custody-902-header-passes-an-unheard-custodian.md) | `a_header_waits_for_the_only_custodian_that_may_have_its_order` |
 | custody-903 | **open** | [an order or a header that a relay on 0.6.0 has stored or copied has no ground](custody-903-orders-stored-without-a-ground.md) |  |
 | custody-970 | closed | [an accept beside a slow link took over a second](custody-970-slow-accept-beside-a-slow-link.md) | `a_slow_link_under_that_load_costs_others_under_a_second` |
+| custody-1020 | **open** | [far past capacity, some live mail waits with the backlogs (open)](custody-1020-live-mail-waits-in-deep-overload.md) |  |
 | custody-1040 | closed | [Phones waited for a dead relay when one survivor was cut from the authority and the other restarted](custody-1040-stale-survivor-did-not-pair.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1041 | closed | [Phones waited for a relay that died while another was refilling its disk](custody-1041-death-during-a-refill.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1042 | closed | [A second death within a minute of the first stopped accepts for 11 s](custody-1042-second-death-stopped-accepts.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
