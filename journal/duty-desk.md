@@ -21,6 +21,8 @@ The log also gives the rest its shape. An officer's act is one fact, on the disk
 
 The first run of `bench/desk`, with a debug build on 8 cores, missed. Medians were 0.45 to 0.5 s for any page with 40 orders to everyone, 1.0 s for the positions, and 0.5 s for a search through everything. The search had been the worry, but most slow pages came from counting 1.6 million copies for their bars. Each bundle now keeps its counts as they change. The plot set a colour for each point, and now draws each colour once and each pixel once.
 
+The second run also had the desk's crate optimized, so it does not tell those gains apart. The pages with fleet orders fell to 0.21 to 0.25 s. The positions stayed at 0.9 s and the whole search at 0.6 s, so both still miss, and the floor above was a wrong guess for this layout. Neither has been profiled. The search takes 0.6 µs an entry whether optimized or not, which suggests a cache miss for each text, since each is an allocation of its own. The next things to try are one buffer for all folded texts, and positions that are kept with their people and sent without a `Value` for each.
+
 ## Sending once
 
 An order's part is *waiting*, then *offered*, then *sent*. The fact *offered* is written before the call and only after the gateway has answered another, and it carries the ticket when failover is on. Without it, taking back an order while the gateway is down had no true answer: the only way to learn whether the gateway has a bundle is to repeat it, which sends it.
