@@ -47,3 +47,12 @@ A backup that is restored before the marks are kept can still send a replaced va
 
 ## Figures
 
+`bench/urgent/run --scenes expired latest mixed --kbit-s 20 --round-trip-ms 200 --runs 2`, on a development build and a very busy machine. The time runs from the SOS's `send`, as the phone begins to connect, to its recipient's application. The target is 2 s.
+
+| 1,440 positions that | s |
+| --- | --- |
+| have expired | 2.7, 3.0 |
+| replace each other, and are valid for a day | 6.5, 5.9 |
+| have expired behind a valid message, which is the old path | 287, 279 |
+
+In the second row the SOS probably waited for its proof while 256 marks went ahead of it. Questions that nothing waits for are now held back for that time. That change has no figure: the one later run timed out in its set-up, on a host that had lost half its CPU.

@@ -732,14 +732,14 @@ fn maybe_late_marks_only_a_bundle_that_its_sender_could_not_date() {
 fn a_superseded_bundle_leaves_no_gap_has_a_successor_and_never_comes() {
     let superseded = |story: Story| {
         let refusal = json!({"id": "x", "to": ["b"], "reason": "superseded"});
-        story.line("refused", 12.0, refusal).told(12.0, "x", "superseded")
+        story.line("refused", 16.0, refusal).told(16.0, "x", "superseded")
     };
     let queued = || Story::new().queued(10.0, "x", FAR);
     let replaced =
-        |story: Story| story.sent(11.0, "y", FAR).line("replaced", 11.0, json!({"id": "x", "to": "b"}));
-    superseded(replaced(queued())).got(13.0, "y").passes();
-    superseded(queued().sent(11.0, "y", FAR)).got(13.0, "y").breaks(&["senders"]);
-    superseded(replaced(queued())).got(13.0, "x").got(14.0, "y").breaks(&["senders"]);
+        |story: Story| story.sent(15.0, "y", FAR).line("replaced", 15.0, json!({"id": "x", "to": "b"}));
+    superseded(replaced(queued())).got(17.0, "y").passes();
+    superseded(queued().sent(15.0, "y", FAR)).got(17.0, "y").breaks(&["senders"]);
+    superseded(replaced(queued())).got(17.0, "x").got(18.0, "y").breaks(&["senders"]);
     // Its sender is lost before it has told anything, and a backup sends it.
     let from_backup = |late: bool| {
         let story = replaced(queued().fault(10.5, "snapshot", "device:a")).got(20.0, "y");
