@@ -136,6 +136,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
 - [Hubs: work for what changed, not for every grant](hubs.md)
+- [A relay compares only where a peer can have something to give](narrowed-merges.md)
 - [Cancelling a bundle](cancelling.md)
 - [What *withheld* claims](withheld.md)
 - [A standby for the dispatch server](standby.md)

@@ -5,6 +5,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .bytes(["."])
         .boxed(".postern.Welcome.directions")
         .boxed(".postern.EdgeSummary.headers")
+        .boxed(".postern.Summary.scope")
+        .boxed(".postern.MergeEnd.scope")
         .compile_fds(protox::compile(files, ["proto"])?)?;
     Ok(())
 }

@@ -27,8 +27,13 @@ pub(crate) fn counted<I: Iterator>(items: I) -> Inspect<I, impl FnMut(&I::Item) 
 /// Copies ids, so that a job can go through them in slices. That is far quicker than looking each one up.
 pub(crate) fn listed<T>(ids: impl Iterator<Item = T>) -> Vec<T> {
     let ids = Vec::from_iter(ids);
-    count(ids.len() / IDS_COPIED_A_STEP);
+    count_copied(ids.len());
     ids
+}
+
+/// Counts ids that are read in a row, and not looked up.
+pub(crate) fn count_copied(ids: usize) {
+    count(ids / IDS_COPIED_A_STEP);
 }
 
 /// How many steps relays have taken on this thread.

@@ -355,7 +355,7 @@ impl Delivering<'_> {
                 Finding::Conclusive => {
                     request.round = None;
                     if let Progress::Uncompared { .. } = request.progress {
-                        let unseen = self.custody.directory().list_incoming(device);
+                        let unseen = self.custody.directory().list_waiting(device);
                         let owed = Box::new(Owed { unseen, ..Owed::default() });
                         request.progress =
                             Progress::Writing { version: self.view.layout.version(partition), owed };

@@ -3,20 +3,17 @@
 use std::time::Duration;
 
 use postern_wire::pb::Reason;
-use postern_wire::{BootTime, DeviceId, GrantId, LinkId, Partition, RelayId, Time};
+use postern_wire::{BootTime, DeviceId, LinkId, Partition, RelayId, Time};
 
 use super::Delivering;
 use super::shortfall::Shortfall;
 use super::stream::Stream;
 use crate::coverage::{Coverage, Heard};
-use crate::custody::Queue;
 use crate::effect::{Effect, MailboxCheck};
 use crate::lacks::Lacks;
 
 /// How long a lone survivor waits for its next lease before it tells the device of a delay.
 const LEASE_PATIENCE: Duration = Duration::from_millis(1_500);
-/// As many as it can look through for branches in one step.
-const EDGES_ALONE_MAX: usize = 1 << 14;
 
 pub(super) struct Round {
     number: u64,
@@ -206,10 +203,7 @@ impl Delivering<'_> {
     ///
     /// The order of an edge's branches may rest on a time of sending that only a peer has. That still takes the peer.
     fn is_enough_alone(&self, device: DeviceId) -> bool {
-        let directory = self.custody.directory();
-        let has_branches = |grant: &GrantId| directory.queue(*grant).is_some_and(Queue::may_have_branches);
-        directory.count_incoming(device) <= EDGES_ALONE_MAX
-            && !directory.incoming(device).iter().any(has_branches)
+        !self.custody.directory().may_have_branches(device)
     }
 
     fn why_inconclusive(&self, round: &Round) -> Reason {

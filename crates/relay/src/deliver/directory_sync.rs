@@ -129,7 +129,7 @@ impl Delivering<'_> {
         self.custody.mail_mut().note_given_numbers(given);
     }
 
-    /// Begins to look at all of the device's edges, for papers and for receipts after `receipt_serial`.
+    /// Begins to look at the device's edges, for papers and for receipts after `receipt_serial`.
     pub(super) fn sync_directory(&mut self, net: &mut Sockets, link: LinkId, receipt_serial: u64) {
         if let Some(session) = self.sessions.all.get_mut(&link) {
             session.unsent_papers = UnsentPapers {
@@ -167,7 +167,7 @@ impl Delivering<'_> {
 
         let unseen = match session.changed_edges.replace(Vec::new()).filter(|_| !is_lost) {
             Some(changed) => BTreeSet::from_iter(changed).into_iter().collect(),
-            None => [directory.list_incoming(device), directory.list_outgoing(device)].concat(),
+            None => directory.list_changed(device, had, session.unsent_papers.receipt_serial),
         };
         let unsent = &mut session.unsent_papers;
         (unsent.unseen, unsent.had, unsent.through, unsent.papers) =

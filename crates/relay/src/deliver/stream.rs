@@ -101,7 +101,8 @@ struct Piece {
 }
 
 pub(super) struct Stream {
-    pub(super) flows: IdMap<GrantId, Flow>,
+    /// Boxed, since a growing map moves all its values at once.
+    pub(super) flows: IdMap<GrantId, Box<Flow>>,
     rotation: Rotation,
     pub(super) files: WantedFiles,
     /// The bundles that waited at the start, which decide its place in line.
@@ -187,7 +188,7 @@ impl Stream {
         let (notes, frugal_from) = (custody.notes().count(device), collect.frugal_from);
         let kept = collect.kept_runs.iter().copied().zip(collect.kept_through.iter().copied()).collect();
         let mut stream =
-            Self { frugal_from, kept, notes, ..Self::new(custody.directory().list_incoming(device), care) };
+            Self { frugal_from, kept, notes, ..Self::new(custody.directory().list_waiting(device), care) };
         stream.open_some(custody, leads, view);
         stream
     }
@@ -386,7 +387,7 @@ impl Stream {
     pub(super) fn has_written_files(&self) -> bool {
         let is_busy = |flow: &Flow| flow.pieces > 0 || flow.blocked.is_some_and(Reason::concerns_relay);
         !self.rotation.has_files()
-            && !self.files.lanes().filter_map(|lane| self.flows.get(&lane)).any(is_busy)
+            && !self.files.lanes().filter_map(|lane| self.flows.get(&lane)).any(|flow| is_busy(flow))
     }
 
     /// An edge that has no backlog, or is keeping up, need not wait for any drain.
@@ -406,7 +407,7 @@ impl Stream {
         if std::mem::replace(&mut self.notes, notes.count(device)) == self.notes {
             return false;
         }
-        let has_more = |(grant, flow): (&GrantId, &mut Flow)| {
+        let has_more = |(grant, flow): (&GrantId, &mut Box<Flow>)| {
             let cancelled = notes.count_cancelled(device, *grant);
             (std::mem::replace(&mut flow.cancelled, cancelled) < cancelled).then_some(*grant)
         };

@@ -10,7 +10,7 @@ use postern_wire::{BootTime, DeviceId, GrantId, Partition, RelayId, Time, WireEr
 use super::Evidence;
 use super::clearing::{Ask, Keeper, Need};
 use super::testimony::Sources;
-use crate::custody::Custody;
+use crate::custody::{Custody, MANY_EDGES};
 use crate::effect::{Effect, Effects};
 use crate::fence::Sockets;
 use crate::links::{Caller, Peers, reply};
@@ -78,6 +78,8 @@ impl Recording<'_> {
         let is_too_late = clear.revocation < self.view.gate.revocations.number()
             && (self.view.gate.revocations.is_device_revoked(device)
                 || super::testimony::has_reported_since(self.view.gate, clear.revocation, device)
+                // Among so many, one has nearly always ended.
+                || directory.count_incoming(device) >= MANY_EDGES
                 || directory.incoming(device).iter().any(has_ended));
         if self.view.takes_from(clear.partition, asker) && !is_too_late {
             self.save_clearance(Some(link), device, clear);

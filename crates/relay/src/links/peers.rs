@@ -103,6 +103,7 @@ pub(crate) struct Outbound {
     usage: Option<pb::Usage>,
     has_skipped: bool,
     is_in_zone: bool,
+    pub(crate) narrows_merges: bool,
     pub(crate) bulk: Bulk,
 }
 
@@ -460,6 +461,7 @@ impl Peers {
                 serves_since: None,
                 usage: None,
                 has_skipped: true,
+                narrows_merges: false,
                 is_in_zone,
                 bulk: Bulk::default(),
             });
@@ -607,6 +609,7 @@ impl Peers {
             refusing: view.accepting(custody).err().unwrap_or(Reason::Unspecified).into(),
             usage: Some(custody.mail().usage_by_sender()),
             keeps_give_ups: true,
+            narrows_merges: true,
             answers_marks: true,
             is_blank: view.is_blank,
             is_stale: view.gate.open(view.now).is_err(),
@@ -658,6 +661,7 @@ impl Peers {
         link.timing.take_pong(now, link.pings[0], &pong);
         link.bulk.window.note_ping(now, link.pings[0]);
         link.is_blank = pong.is_blank;
+        link.narrows_merges = pong.narrows_merges;
         link.is_full = pong.refusing() == Reason::DiskFull;
         link.placement_epoch = link.placement_epoch.max(pong.placement_epoch);
         (link.usage, link.has_slack, link.awaits_pong) = (pong.usage, pong.has_slack, false);

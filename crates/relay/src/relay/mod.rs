@@ -20,7 +20,7 @@ use postern_wire::{
 use self::report::SyncWait;
 use crate::accept::Accepts;
 use crate::callers::Callers;
-use crate::custody::{Custody, Damage, Expiry, Reader, Redating};
+use crate::custody::{Custody, Damage, Expiry, MANY_EDGES, Reader, Redating};
 use crate::deliver::Sessions;
 use crate::desk::Desk;
 use crate::effect::Effects;
@@ -128,6 +128,7 @@ impl Relay {
             wakes: Wakes::default(),
             certificate_fault: None,
         };
+        relay.count_as_many(MANY_EDGES);
         if let Some(error) = recovered.unreadable.or_else(|| relay.apply().recall_signed_records().err()) {
             relay.failure =
                 Some(format!("the store was written by a newer release, or for another network: {error}"));
@@ -143,6 +144,12 @@ impl Relay {
     /// Without encoders, it packs every frame itself.
     pub fn encode_on(&mut self, encoders: Box<dyn Encoders>) {
         self.fence.encode_on(encoders);
+    }
+
+    /// A device or a partition with so many edges is indexed, and not walked. A simulation sets a low number before any
+    /// event, so that its few phones count as hubs.
+    pub fn count_as_many(&mut self, edges: usize) {
+        self.custody.mail_mut().index_from(edges);
     }
 
     /// Gives it the last [`Self::disk_note`] of an earlier boot, before any event.

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use postern_store::Room;
 use postern_wire::FrameBudget;
 use postern_wire::limits::NODE_FRAME_BYTES_MAX;
@@ -21,8 +22,8 @@ use super::schedule::FULL_DISK_RETRY_DELAY;
 use super::schedule::RETRY_DELAY;
 use crate::coverage::Coverage;
 use crate::custody::{
-    Arrival, BodyKey, EdgeWalk, Kept, NotKept, Queue, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, SignedKind,
-    Unkept, body_key, false_receipt_note,
+    Arrival, BodyKey, Compared, EdgeWalk, Kept, NotKept, Queue, RECENT_RUNS, RunKey, SIFTED_AT_ONCE,
+    SignedKind, Unkept, body_key, false_receipt_note,
 };
 use crate::effect::{Effect, MailboxCheck};
 use crate::fence::Sockets;
@@ -73,6 +74,9 @@ pub(super) struct Merge {
     is_patient: bool,
     /// The edges of which more than the recent receipts are listed, and how many.
     listed: IdMap<GrantId, usize>,
+    /// The edges that the peer has narrowed it down to, and what the peer said of its copy then. The peer may have
+    /// become whole since, with bundles on other edges, so only that word counts.
+    narrowed: Option<(Box<pb::Scope>, Coverage)>,
     /// How many checks of its receipts are under way, and the answer's end if that waits for them.
     checks: usize,
     end: Option<pb::MergeEnd>,
@@ -86,6 +90,14 @@ pub(super) struct Line {
 }
 
 impl Merge {
+    fn compared(&self) -> Compared {
+        let mailbox = match self.purpose {
+            Purpose::Mailbox(asker) => Some(asker.device),
+            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => None,
+        };
+        Compared { partition: self.partition, mailbox }
+    }
+
     fn line(&self) -> Line {
         Line { peer: self.peer, is_for_mailboxes: matches!(self.purpose, Purpose::Mailbox(_)) }
     }
@@ -97,6 +109,8 @@ pub(super) struct Unsent {
     /// The partition's version when the summary began.
     epoch: u64,
     grants: EdgeWalk,
+    /// See [`pb::Summary::heaps`].
+    heaps: Option<Bytes>,
     /// An edge whose receipts are listed in parts, and where the next one starts.
     resumed: Option<(GrantId, RunKey)>,
     /// Of the senders so far.
@@ -147,6 +161,7 @@ impl Repairing<'_> {
                 bodiless: Bodiless::default(),
                 is_patient: matches!(purpose, Purpose::Mailbox(_)),
                 listed: IdMap::default(),
+                narrowed: None,
                 checks: 0,
                 end: None,
             },
@@ -162,12 +177,15 @@ impl Repairing<'_> {
         {
             link.send_placement(net, signed, self.view.layout.epoch);
         }
-        let grants = match purpose {
-            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => {
-                self.custody.directory().shelved(partition).to_vec()
-            }
-            Purpose::Mailbox(asker) => self.custody.directory().list_incoming(asker.device),
-        };
+        // Digests do not show what cannot be read.
+        let may_narrow =
+            link.narrows_merges && asked.narrowed.is_none() && !matches!(purpose, Purpose::Renewal);
+        let directory = self.custody.directory();
+        let heaps = may_narrow.then(|| directory.digest_heaps(asked.compared())).flatten();
+        let scope = asked.narrowed.as_ref().map(|(scope, _)| &**scope);
+        let grants =
+            if heaps.is_some() { Ok(Vec::new()) } else { directory.list_compared(asked.compared(), scope) };
+        let Ok(grants) = grants else { return false };
         let merge = self.merges.next_id;
         self.merges.next_id += 1;
         self.merges.asked.insert(merge, Merge { stirred_at: self.view.now, ..asked });
@@ -177,6 +195,7 @@ impl Repairing<'_> {
                 merge,
                 epoch,
                 grants: EdgeWalk::through(grants),
+                heaps,
                 resumed: None,
                 arriving: BTreeSet::new(),
             },
@@ -197,8 +216,8 @@ impl Repairing<'_> {
 
     /// Sends nothing for a merge that has ended with its link.
     fn send_summary_frame(&mut self, net: &mut Sockets, mut unsent: Unsent) -> Option<()> {
-        let Merge { peer, partition, purpose, ref listed, is_patient, .. } =
-            *self.merges.asked.get(&unsent.merge)?;
+        let asked = self.merges.asked.get(&unsent.merge)?;
+        let Merge { peer, partition, purpose, ref listed, ref narrowed, is_patient, .. } = *asked;
         let (link, slice) = (self.peers.ready(peer)?, Slice::begin());
         let is_whole = self.replicas.get(partition).is_some_and(|replica| replica.is_whole());
         let (mut edges, mut bytes) = (Vec::new(), 0);
@@ -245,16 +264,14 @@ impl Repairing<'_> {
                 edges.push(edge);
             }
         }
-        let mailbox = match purpose {
-            Purpose::Mailbox(asker) => Some(asker.device),
-            Purpose::Partition { .. } | Purpose::Receipts | Purpose::Renewal => None,
-        };
+        let mailbox = asked.compared().mailbox;
         let more = !unsent.grants.is_over() || unsent.resumed.is_some();
         let has_logbooks = !more && mailbox.is_none();
         let logbooks = if has_logbooks { self.custody.logbooks().summary(partition) } else { Vec::new() };
         // The peer sends all pages of a logbook that is left out, which does no harm.
         let logbooks = FrameBudget::split(NODE_FRAME_BYTES_MAX / 4, logbooks).next().unwrap_or_default();
-        let is_filling = !more && !is_whole && matches!(purpose, Purpose::Partition { .. });
+        let is_filling =
+            !more && unsent.heaps.is_none() && !is_whole && matches!(purpose, Purpose::Partition { .. });
         let mut held_bodies = if is_filling { self.merges.bodies.names(self.custody) } else { Vec::new() };
         held_bodies.extend(unsent.arriving.iter().copied().take_while(|_| !more).map(name_of));
         let Unsent { merge, epoch, .. } = unsent;
@@ -270,6 +287,8 @@ impl Repairing<'_> {
             epoch,
             logbooks,
             held_bodies,
+            heaps: unsent.heaps.take().unwrap_or_default(),
+            scope: narrowed.as_ref().filter(|_| !more).map(|(scope, _)| scope.clone()),
             answers_marks: true,
             has_no_room: self.custody.store().room() == Room::Full,
             keeps_bodies: is_filling && !self.merges.lacking_bodies.remove(&partition),
@@ -522,13 +541,22 @@ impl Repairing<'_> {
         !self.custody.store().may_be_full() && self.replicas.get(partition).is_some()
     }
 
-    fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, end: pb::MergeEnd) {
+    fn end_merge(&mut self, net: &mut Sockets, mut merge: Merge, mut end: pb::MergeEnd) {
         if let Some(replica) = self.replicas.get_mut(merge.partition) {
             replica.note_peers_revocation(merge.peer, end.revocation);
             replica.note_peers_damage(merge.peer, Time(end.damaged_by));
         }
         let has_more = end.more && !merge.is_spoiled;
-        let outcome = (end.complete && !merge.is_spoiled).then(|| Coverage::read(&end));
+        let coverage =
+            merge.narrowed.as_ref().map_or_else(|| Coverage::read(&end), |(_, coverage)| *coverage);
+        let outcome = (end.complete && !merge.is_spoiled).then_some(coverage);
+        if let Some(scope) = end.scope.take() {
+            let narrowed = Merge { narrowed: Some((scope, coverage)), ..merge.clone() };
+            if !(outcome.is_some() && self.send_summary(net, narrowed)) {
+                self.conclude_merge(merge, None);
+            }
+            return;
+        }
         for grant in end.unsure.iter().filter_map(|grant| GrantId::parse(grant).ok()) {
             let listed = merge.listed.entry(grant).or_insert(RECENT_RUNS);
             *listed = listed.saturating_mul(LISTING_GROWTH);

@@ -15,8 +15,8 @@ use super::Repairing;
 use super::bodies::name_of;
 use crate::coverage::Coverage;
 use crate::custody::{
-    BodyKey, Comparison, Custody, Directory, Edge, EdgeWalk, NOTES_A_FRAME, Queue, ReadAhead, Reader, RunKey,
-    StoredBundle, TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
+    BodyKey, Compared, Comparison, Custody, Directory, Edge, EdgeWalk, NOTES_A_FRAME, Queue, ReadAhead,
+    Reader, RunKey, StoredBundle, TIMES_A_FRAME, TheirEdge, chunk_data, receipt_data, run_key,
 };
 use crate::fence::Sockets;
 use crate::lacks::lack;
@@ -63,6 +63,9 @@ struct Answer {
     items: VecDeque<Item>,
     reading: ReadAhead<Read>,
     unsure: Vec<Bytes>,
+    scope: Option<Box<pb::Scope>>,
+    /// The summary had a scope, so the asker goes by the coverage of an earlier answer.
+    is_narrowed: bool,
     more: bool,
     has_failed: bool,
     /// See [`Plan::sent_bodies`].
@@ -135,6 +138,8 @@ pub(super) struct Question {
     /// See [`Answer::coverage`]. A bundle that was here then is still here when its edge's turn comes, or else its
     /// receipt is, or the generation has changed.
     coverage: Option<(Coverage, u64)>,
+    /// For a summary that has only heaps.
+    scope: Option<Box<pb::Scope>>,
     unplanned: EdgeWalk,
     /// An edge with more receipts than are compared at once.
     resumed: Option<(GrantId, TheirEdge)>,
@@ -173,31 +178,37 @@ impl Repairing<'_> {
             serving.partial.insert(summary.merge, theirs);
             return Ok(());
         }
-        let sent = summary.mailbox.is_empty().then(|| serving.sent_bodies.remove(&summary.partition));
+        let is_for_partition = summary.mailbox.is_empty() && summary.heaps.is_empty();
+        let sent = is_for_partition.then(|| serving.sent_bodies.remove(&summary.partition));
         let sent_bodies = sent.filter(|_| summary.keeps_bodies).map(Option::unwrap_or_default);
         if summary.keeps_bodies {
             serving.on_the_way.retain(|merge, _| summary.unended.contains(merge));
         }
+        let (directory, partition) = (self.custody.directory(), summary.partition);
+        let for_asker =
+            |(own, at): (Coverage, u64)| Some((own.for_asker(self.view.layout, partition, asker)?, at));
+        let coverage = self.replicas.coverage(self.view, partition).and_then(for_asker);
+        let generation = coverage.map(|(_, generation)| generation);
         // Both must mean the same custodians. From here on this relay refuses those that were replaced.
-        if summary.epoch != self.view.layout.version(summary.partition) {
+        if summary.epoch != self.view.layout.version(partition)
+            || summary.scope.as_ref().is_some_and(|scope| scope.generation != generation)
+        {
             send_part(net, link, summary.merge, Part::End(pb::MergeEnd::default()));
             return Ok(());
         }
 
-        let (directory, partition) = (self.custody.directory(), summary.partition);
-        let mut grants = if summary.mailbox.is_empty() {
-            directory.shelved(partition).to_vec()
+        let mailbox = (!summary.mailbox.is_empty()).then(|| DeviceId::parse(&summary.mailbox)).transpose()?;
+        let compared = Compared { partition, mailbox };
+        let (mut grants, scope) = if summary.heaps.is_empty() {
+            (directory.list_compared(compared, summary.scope.as_deref())?, None)
         } else {
-            directory.list_incoming(DeviceId::parse(&summary.mailbox)?)
+            (Vec::new(), directory.find_scope(compared, &summary.heaps))
         };
         if summary.keeps_bodies && grants.len() <= ORDERED_EDGES_MAX {
             // As in runs, so that the answers go through one stretch of each.
             work::count(grants.len());
             grants.sort_by_cached_key(|grant| directory[*grant].terms.recipient);
         }
-        let for_asker =
-            |(own, at): (Coverage, u64)| Some((own.for_asker(self.view.layout, partition, asker)?, at));
-        let coverage = self.replicas.coverage(self.view, partition).and_then(for_asker);
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
         let plan = Plan {
             room,
@@ -212,6 +223,7 @@ impl Repairing<'_> {
             summary,
             theirs,
             coverage,
+            scope: scope.map(|scope| Box::new(pb::Scope { generation, ..scope })),
             unplanned: EdgeWalk::through(grants),
             resumed: None,
             plan,
@@ -270,7 +282,7 @@ impl Repairing<'_> {
 
     /// Sends the grants, notes and logbooks that the asker lacks.
     fn begin_answer(&self, net: &mut Sockets, question: Question) -> Answer {
-        let Question { link, summary, coverage, mut plan, .. } = question;
+        let Question { link, summary, coverage, scope, mut plan, .. } = question;
         let partition = summary.partition;
         let budget = net.frame_budget();
         for cards in FrameBudget::split(budget, plan.directory.cards) {
@@ -321,6 +333,8 @@ impl Repairing<'_> {
             reading: ReadAhead::with(urgency),
             more: plan.more || !plan.unsure.is_empty(),
             unsure: plan.unsure,
+            scope,
+            is_narrowed: summary.scope.is_some(),
             has_failed: false,
             sent_bodies: plan.sent_bodies,
             carried: BTreeSet::new(),
@@ -336,9 +350,11 @@ impl Repairing<'_> {
         // Damage or a new placement since the summary may have taken listed bundles away.
         let coverage = answer.coverage.filter(|(_, then)| Some(*then) == generation).unwrap_or_default().0;
         let was_whole = answer.coverage.is_some_and(|(coverage, _)| coverage.whole);
-        let complete = !answer.more && !answer.has_failed && coverage.whole == was_whole;
+        let is_overtaken =
+            answer.is_narrowed && answer.coverage.is_some_and(|(_, then)| Some(then) != generation);
+        let complete = !answer.more && !answer.has_failed && coverage.whole == was_whole && !is_overtaken;
         let (more, revocation) = (answer.more, self.view.gate.revocations.number());
-        let unsure = std::mem::take(&mut answer.unsure);
+        let (unsure, scope) = (std::mem::take(&mut answer.unsure), answer.scope.take());
         let damaged_by = self.custody.damaged_by(self.view.gate.time(self.view.now));
         let damaged_by = damaged_by
             .filter(|_| !self.replicas.has_made_up_for_damage(answer.partition))
@@ -348,7 +364,15 @@ impl Repairing<'_> {
             net,
             link,
             answer.merge,
-            Part::End(pb::MergeEnd { complete, more, revocation, unsure, damaged_by, ..coverage.write() }),
+            Part::End(pb::MergeEnd {
+                complete,
+                more,
+                revocation,
+                unsure,
+                scope,
+                damaged_by,
+                ..coverage.write()
+            }),
         );
     }
 

@@ -393,7 +393,7 @@ impl Waking<'_> {
         let (directory, now) = (self.custody.directory(), self.view.now);
         self.wakes.looks.retain(|_, (_, at)| now - *at < LOOK_PAUSE_MAX);
         let begun = self.wakes.looks.remove(&device).map(|(look, _)| look);
-        let mut look = begun.unwrap_or_else(|| Look::at(directory.list_incoming(device)));
+        let mut look = begun.unwrap_or_else(|| Look::at(directory.list_waiting(device)));
         let mail = look.go_on(directory, self.view);
         self.wakes.looks.extend(mail.is_none().then_some((device, (look, now))));
         mail

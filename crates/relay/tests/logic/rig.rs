@@ -435,6 +435,10 @@ impl Rig {
         self.members[relay].ends.values().filter(|end| matches!(end, End::Peer(_))).count()
     }
 
+    pub(crate) fn lose_what_is_on_the_way(&mut self) {
+        self.on_the_way.clear();
+    }
+
     /// Breaks the links between two relays, and loses what is on them.
     pub(crate) fn sever(&mut self, from: usize, to: u8) {
         let (now, ends) = (self.now(), self.members[from].ends.clone());

@@ -20,6 +20,8 @@ pub(crate) struct Mix {
     pub(crate) sorts: bool,
     /// A tiny store goes through all its work in a few bundles, but turns an upload of megabytes away.
     pub(crate) has_tiny_stores: bool,
+    /// So many edges make a device or a partition a hub, if not as many as on a real relay.
+    pub(crate) many_edges: Option<usize>,
     /// Whether a tiny store guards its reserve as a real one does. It then takes long bodies only slowly.
     pub(crate) guards_reserve: bool,
     /// How many copies of one bundle every phone places at a time, unless each draws that.
@@ -60,6 +62,7 @@ impl Mix {
             sorts: true,
             copies_a_step: None,
             has_tiny_stores: true,
+            many_edges: None,
             guards_reserve: false,
             disk_delay: dice.spread(100..30 * MS),
             scheduling_delay: dice.spread(20..10 * MS),

@@ -79,7 +79,8 @@ impl World {
     pub(crate) fn new(seed: u64, faults: &[Fault], may_have_files: bool) -> Self {
         let mut dice = Dice::new(seed);
         let mut files = Files::draw(seed, may_have_files);
-        let mix = Mix { has_tiny_stores: !files.may_be_large(), ..Mix::draw(&mut dice, faults) };
+        let many_edges = (seed % 7 < 2).then(|| [1, 2, 4][(seed / 7 % 3) as usize]);
+        let mix = Mix { has_tiny_stores: !files.may_be_large(), many_edges, ..Mix::draw(&mut dice, faults) };
         if may_have_files {
             files.draw_beside(mix.faults.iter().map(|(Fault(name, _), _)| *name));
         }

@@ -148,11 +148,13 @@ impl World {
         let store = if self.mix.has_tiny_stores { Config::tiny() } else { Config::default() };
         let store = if self.mix.guards_reserve { Config { overdraft_bytes: 0, ..store } } else { store };
         let store = if self.mix.sorts { store } else { Config { sort_bytes: 0, ..store } };
+        let many_edges = self.mix.many_edges;
         let relay = self.relay(host);
         let identity = Identity::from_invite(&relay.invite, key).expect("the authority gave a sound invite");
         let (disk, timer) = (Box::new(relay.disk.clone()), Box::new(relay.timer.clone()));
         match Relay::open(identity, disk, store, timer, helpers, entropy, now) {
             Ok(mut logic) => {
+                many_edges.into_iter().for_each(|edges| logic.count_as_many(edges));
                 workers.iter().for_each(|workers| logic.encode_on(Box::new(workers.clone())));
                 (relay.logic, relay.workers) = (Some(logic), workers.unwrap_or_default());
                 self.read_relays_wall_clock(host);

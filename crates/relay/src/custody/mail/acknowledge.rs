@@ -6,7 +6,7 @@ use postern_wire::limits::{
 };
 use postern_wire::{DeviceId, GrantId, Partition, PublicKey, Receipt, Time};
 
-use super::receipts::{Receipts, run_key};
+use super::receipts::{RECENT_RUNS, Receipts, run_key};
 use super::{MailWriter, record};
 
 pub(crate) enum Unkept {
@@ -24,15 +24,19 @@ impl MailWriter<'_> {
         let Some(edge) = self.mail.directory.edges.get(&receipt.grant) else { return false };
         let queue = edge.queue.as_deref();
         let frees = || queue.is_some_and(|queue| queue.holds_up_to(&receipt.place));
-        let is_assured = queue.is_none_or(|queue| {
-            queue.receipts.len() < EDGE_RECEIPTS_ASSURED
-                || queue.receipts.get(run_key(&receipt.place)).is_some()
-        });
-        let is_in_quota =
-            || self.mail.directory.devices[&edge.terms.recipient].receipts < RECIPIENT_RECEIPTS_MAX;
+        let is_within = |share| {
+            queue.is_none_or(|it| {
+                it.receipts.len() < share || it.receipts.get(run_key(&receipt.place)).is_some()
+            })
+        };
+        let recipient = &self.mail.directory.devices[&edge.terms.recipient];
+        // With that many on each of its edges, a hub could fill a relay with receipts that it has made up.
+        let share = (RECIPIENT_RECEIPTS_MAX / recipient.incoming.len().max(1))
+            .clamp(RECENT_RUNS, EDGE_RECEIPTS_ASSURED);
+        let has_quota = || is_within(EDGE_RECEIPTS_ASSURED) || recipient.receipts < RECIPIENT_RECEIPTS_MAX;
         receipt.lane == edge.lane
             && receipt.expires_at <= Some(now_at_latest + RECEIPT_VALIDITY_MAX + VALIDITY_CLOCK_SLACK)
-            && (is_assured || frees() && is_in_quota())
+            && (is_within(share) || frees() && has_quota())
             && (self.store.room() == Room::Plenty || frees())
     }
 
@@ -89,7 +93,7 @@ mod tests {
     use postern_store::{Config, MemoryDisk, Store};
     use postern_wire::{BootTime, DeviceId, Hash, Header, IdSet, Message, Place, TimeBounds, pb};
 
-    use super::super::{Entry, Expiry, LettingGo, Mail, RECENT_RUNS};
+    use super::super::{Entry, Expiry, LettingGo, Mail};
     use super::*;
     use crate::work::steps_taken;
 
@@ -157,6 +161,29 @@ mod tests {
             receipts.remove_some(&mut None, |(first, _), _| first == 1)
         });
         assert!(writer.has_room_for(&over, Time(0)));
+    }
+
+    #[test]
+    fn a_hub_can_make_up_only_a_few_receipts_on_each_edge_and_still_signs_for_what_waits() {
+        let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::default(), |_, _| ()).unwrap();
+        let mut mail = Mail::default();
+        let mut writer = mail.writer(&mut store);
+        let (id, recipient) = (GrantId([1; 16]).to_bytes(), RECIPIENT.to_bytes());
+        let terms = pb::Grant { sender: id.clone(), grant: id, recipient, ..Default::default() };
+        let signed = pb::Signed { payload: terms.encode_to_vec().into(), ..Default::default() };
+        writer.adopt(&pb::Directory { grants: vec![signed], ..Default::default() }).unwrap();
+        let hub = writer.mail.directory.devices.get_mut(&RECIPIENT).unwrap();
+        hub.incoming.resize(400_000, GrantId([2; 16]));
+        hub.receipts = RECIPIENT_RECEIPTS_MAX;
+
+        let is_taken =
+            |writer: &mut MailWriter, it: Receipt| writer.has_room_for(&it, Time(0)) && is_news(writer, &it);
+        let made_up = (1..100).filter(|run| is_taken(&mut writer, receipt(1, *run, *run))).count();
+        assert_eq!(made_up, RECENT_RUNS);
+        for run in 100..200 {
+            let for_bundle = for_waiting(&mut writer, 1, run, run);
+            assert!(is_taken(&mut writer, for_bundle));
+        }
     }
 
     #[test]

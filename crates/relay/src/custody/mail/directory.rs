@@ -9,6 +9,7 @@ use postern_wire::{
     DeviceId, GrantId, IdMap, IdSet, KeyRing, Lane, Partition, PublicKey, Signable, Time, WireError, pb,
 };
 
+use super::hubs::Indexes;
 use super::queue::Queue;
 use super::record::{SignedKind, SignedRecord};
 use super::tables::{Table, push_sparingly};
@@ -84,6 +85,7 @@ pub(crate) struct Directory {
     pub(super) edges: Table<GrantId, Box<Edge>>,
     pub(super) devices: Table<DeviceId, Device>,
     pub(super) shelves: IdMap<Partition, Shelf>,
+    pub(super) indexes: Indexes,
     pub(crate) highest_number: u64,
     /// Of the cards that every relay keeps. They come in the order of their numbers.
     pub(crate) highest_common: u64,
@@ -258,6 +260,7 @@ impl Directory {
             push_sparingly(&mut self.devices.entry(terms.recipient).or_default().incoming, terms.grant);
             push_sparingly(&mut self.shelves.entry(new.partition).or_default().edges, terms.grant);
             self.edges.insert(terms.grant, new);
+            self.index_grant(terms.grant);
             return Some(terms);
         };
         let held = (edge.number, edge.record.signer);
@@ -275,6 +278,7 @@ impl Directory {
             let new = Edge { queue: old.queue, ..self.edges[&terms.grant].lane_for_files() };
             self.edges.insert(new.id(), new.into());
         }
+        self.index_grant(terms.grant);
         Some(terms)
     }
 
@@ -320,7 +324,8 @@ impl Directory {
             record: record(store),
         };
         slot.take().into_iter().for_each(|old| card.record.succeed(store, old.record));
-        *slot = Some(card);
+        let number = slot.insert(card).number;
+        self.index_card(id, number);
         Ok(Some(id))
     }
 
@@ -386,6 +391,7 @@ impl Directory {
             self.shelves.entry(partition).and_modify(|shelf| tidy(&mut shelf.edges));
         }
         self.shelves.retain(|_, shelf| !shelf.edges.is_empty());
+        self.tidy_indexes();
     }
 
     /// Forgets the devices that have no edge, and belong to no `kept` partition. Returns whether any had a card.
@@ -397,7 +403,9 @@ impl Directory {
                 && device.card.as_ref().is_none_or(|card| !kept(card.partition))
         };
         let cards = self.devices.extract_if(is_unneeded).filter_map(|device| device.card);
-        cards.map(|card| card.record.free(store)).count() > 0
+        let count = cards.map(|card| card.record.free(store)).count();
+        self.tidy_indexes();
+        count > 0
     }
 }
 
@@ -472,6 +480,10 @@ impl Edge {
         let nothing = Queue::default();
         let queue = self.queue.as_deref().or(ended.then_some(&nothing))?;
         Some(pb::EdgeSummary { ended, ..queue.summary(self.id(), listed, is_whole) })
+    }
+
+    pub(super) fn digest_of_receipts(&self) -> u128 {
+        self.queue.as_ref().map_or(0, |queue| queue.receipts.digest())
     }
 
     pub(crate) fn other_end(&self, device: DeviceId) -> DeviceId {

@@ -28,6 +28,8 @@ pub(crate) struct Expiry {
     next_pass: BootTime,
     /// The period in which a pass last went through the shelves that hold only receipts.
     drop_period: u32,
+    /// The present pass is that one.
+    is_new_period: bool,
     partitions: Vec<Partition>,
     edges: Vec<GrantId>,
     /// The edge that is being gone through.
@@ -50,14 +52,14 @@ impl Expiry {
         {
             self.next_pass = now + PASS_INTERVAL;
             writer.mail.cancelled.begin_pass();
-            let is_new_period =
+            self.is_new_period =
                 std::mem::replace(&mut self.drop_period, drop_period(early)) != self.drop_period;
             self.partitions = writer
                 .mail
                 .directory
                 .shelves
                 .iter()
-                .filter(|(_, shelf)| shelf.bundles > 0 || is_new_period)
+                .filter(|(_, shelf)| shelf.bundles > 0 || self.is_new_period)
                 .map(|(partition, _)| *partition)
                 .collect();
             let is_short = writer.store.room() == Room::Full || writer.mail.budget().needs_attention();
@@ -85,7 +87,11 @@ impl Expiry {
             }
             let Some(grant) = self.edges.pop() else {
                 let Some(partition) = self.partitions.pop() else { break };
-                self.edges = writer.mail.directory.shelved(partition).to_vec();
+                let directory = &writer.mail.directory;
+                self.edges = match self.is_new_period {
+                    true => directory.shelved(partition).to_vec(),
+                    false => directory.list_waiting_on(partition),
+                };
                 continue;
             };
             let Some(queue) = writer.queue_mut(grant) else { continue };

@@ -10,6 +10,7 @@ mod directory;
 mod expiry;
 mod files;
 mod freeing;
+mod hubs;
 mod letting_go;
 mod open_edge;
 mod queue;
@@ -21,6 +22,7 @@ mod receipts;
 mod recovery;
 mod renewing;
 mod rivals;
+mod scope;
 mod sorting;
 mod sweep;
 mod tables;
@@ -47,6 +49,7 @@ pub(crate) use dates::{Redating, TIMES_A_FRAME};
 pub(crate) use directory::{Directory, Edge, Paper};
 pub(crate) use expiry::Expiry;
 use freeing::Freeing;
+pub(crate) use hubs::MANY_EDGES;
 pub(crate) use letting_go::LettingGo;
 pub(crate) use queue::{Entry, Queue, ValidCount, after};
 use read_ahead::Reads;
@@ -56,6 +59,7 @@ pub(crate) use receipts::{
     BRANCHED_KEPT_MAX, Comparison, RECENT_RUNS, RunKey, SIFTED_AT_ONCE, TheirEdge, run_key,
 };
 pub(super) use recovery::FoundMail;
+pub(crate) use scope::Compared;
 pub(crate) use sorting::{TURN_BYTES, TURN_RECORDS};
 pub(crate) use usage::RECORD_OVERHEAD_BYTES;
 use usage::Usage;
@@ -325,6 +329,7 @@ impl MailWriter<'_> {
         shelf.bundles += 1;
         shelf.bytes += claim(&mut self.mail.bodies, &entry, edge.partition, edge.lane);
         shelf.taken += u64::from(!repeat);
+        self.mail.directory.indexes.note_bundles(edge);
     }
 
     /// The place must be held.

@@ -5,6 +5,7 @@ use postern_wire::{DeviceId, GrantId, IdMap, Lane, Partition, Place, Receipt, Ti
 use smallvec::SmallVec;
 
 use super::directory::{Device, Directory, Shelf};
+use super::hubs::Indexes;
 use super::receipts::Receipts;
 use super::tables::Table;
 use super::{Bodies, Edge, Entry, Free, Mail, MailWriter, Queue, Usage, release, subject, weight};
@@ -13,6 +14,7 @@ pub(super) struct OpenEdge<'a> {
     pub(super) edge: &'a mut Edge,
     devices: &'a mut Table<DeviceId, Device>,
     shelves: &'a mut IdMap<Partition, Shelf>,
+    indexes: &'a mut Indexes,
     store: &'a mut Store,
     bodies: &'a mut Bodies,
     usage: &'a mut Usage,
@@ -21,8 +23,17 @@ pub(super) struct OpenEdge<'a> {
 impl MailWriter<'_> {
     pub(super) fn open_edge(&mut self, grant: GrantId) -> Option<OpenEdge<'_>> {
         self.open_lane(grant);
-        let Mail { directory: Directory { edges, devices, shelves, .. }, bodies, usage, .. } = self.mail;
-        Some(OpenEdge { edge: edges.get_mut(&grant)?, devices, shelves, store: self.store, bodies, usage })
+        let Mail { directory: Directory { edges, devices, shelves, indexes, .. }, bodies, usage, .. } =
+            self.mail;
+        Some(OpenEdge {
+            edge: edges.get_mut(&grant)?,
+            devices,
+            shelves,
+            indexes,
+            store: self.store,
+            bodies,
+            usage,
+        })
     }
 }
 
@@ -54,7 +65,7 @@ impl OpenEdge<'_> {
         let Edge { queue: Some(queue), terms, partition, lane, .. } = self.edge else {
             return 0;
         };
-        let before = queue.receipts.len();
+        let (before, digest) = (queue.receipts.len(), queue.receipts.digest());
         let freed = change(&mut queue.receipts).into_iter().map(|at| self.store.free(at)).count();
         if queue.receipts.len() != before {
             self.usage.envelopes.count_receipts(terms.sender, *lane, before, queue.receipts.len());
@@ -64,6 +75,7 @@ impl OpenEdge<'_> {
                 *count = *count + queue.receipts.len() - before;
             }
         }
+        self.indexes.note_receipts(self.edge, digest);
         freed
     }
 
@@ -97,6 +109,7 @@ impl OpenEdge<'_> {
             shelf.leftovers -= std::mem::take(&mut queue.leftovers);
             queue.expiry_due = Time(0);
         }
+        self.indexes.note_bundles(self.edge);
         bundles
     }
 }

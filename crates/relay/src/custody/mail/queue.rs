@@ -406,6 +406,11 @@ impl Queue {
         !self.may_have_forked && self.get(place).is_some()
     }
 
+    /// If not, it has no branches. That takes no look at its spans.
+    pub(super) fn may_be_forked(&self) -> bool {
+        self.may_have_forked && self.spans.len() > 1
+    }
+
     /// Whether some run does not go on from the one before it.
     pub(crate) fn may_have_branches(&self) -> bool {
         counted(1..self.spans.len()).any(|index| self.breaks_line(index))

@@ -65,7 +65,7 @@ impl Contents for Walking<'_> {
                 walk.edges.pop();
                 walk.from = Place::default();
             } else if let Some(Reverse((_, device))) = walk.devices.pop() {
-                (walk.bodies, walk.edges) = (Some((device, None)), self.directory.list_incoming(device));
+                (walk.bodies, walk.edges) = (Some((device, None)), self.directory.list_waiting(device));
             } else {
                 *walk = Walk::default();
                 return true;
