@@ -205,9 +205,9 @@ impl Repairing<'_> {
             (Vec::new(), directory.find_scope(compared, &summary.heaps))
         };
         if summary.keeps_bodies && grants.len() <= ORDERED_EDGES_MAX {
-            // As in runs, so that the answers go through one stretch of each.
+            // As in runs, so that the answers go through one stretch of each. A scope may name edges that are gone.
             work::count(grants.len());
-            grants.sort_by_cached_key(|grant| directory[*grant].terms.recipient);
+            grants.sort_by_cached_key(|grant| directory.edge(*grant).map(|edge| edge.terms.recipient));
         }
         let room = ANSWER_BYTES.max(theirs.bytes * ANSWER_BYTES_PER_SUMMARY_BYTE);
         let plan = Plan {

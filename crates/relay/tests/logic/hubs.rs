@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use postern_relay::steps_taken;
+use postern_store::{Config, MemoryDisk};
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{Envelope, GrantId, Header, Place, Receipt, Signable, pb};
@@ -11,6 +12,7 @@ use postern_wire::{Envelope, GrantId, Header, Place, Receipt, Signable, pb};
 use crate::authority::{RECIPIENTS, SENDER, card, reissued, sign};
 use crate::large::{collector, drain, fill, hub_edge, order, with_edges, with_grants};
 use crate::rig::{Device, NEXT_DAY, Rig, collect, is_caught_up, place, signed, signed_receipt};
+use crate::witnesses::flip;
 
 const HUB: u8 = RECIPIENTS[0];
 const EDGES: u64 = 20_000;
@@ -237,6 +239,50 @@ fn a_peer_that_becomes_whole_during_a_comparison_counts_as_it_was_before() {
     let verdict = (0..told.len()).find(|at| is_caught_up(&told[..=*at], 1));
     assert!(verdict.is_none_or(|at| told[..at].iter().any(has_it)));
     assert!(rig.is_whole(1));
+}
+
+/// Relay 1 is whole when it names the edge, and has lost the bundle on it when relay 0 asks again.
+#[test]
+fn a_peer_that_loses_a_bundle_between_its_two_answers_proves_nothing() {
+    let mut rig =
+        Rig::cold(MemoryDisk::new(0), Config { recent_bytes: 0, sort_bytes: 0, ..Config::default() });
+    rig.directory = with_grants(EDGES).directory;
+    rig.run(200);
+    behind_its_back(&mut rig, |rig| submit_at(rig, 1, &[report(5, in_run(1, 1))]));
+    (rig.grants_clearances, rig.apart) = (true, vec![(0, 2), (1, 2)]);
+    let hub = greet(&mut rig, 0, 0);
+    rig.send(hub, collect(1));
+    rig.run(1);
+
+    rig.apart.push((0, 1));
+    flip(&rig.disk(1), b"order");
+    let reader = greet(&mut rig, 1, 0);
+    rig.send(reader, collect(1));
+    rig.run(100);
+    rig.hang_up(reader);
+    assert_eq!([0, 1, 2].map(|relay| rig.report(relay).bundles), [0, 0, 1]);
+    rig.apart.pop();
+    rig.run(100);
+    assert!(!is_caught_up(&rig.told(hub), 1));
+
+    rig.apart.clear();
+    rig.run(300);
+    assert_eq!(reconnect(&mut rig, 0).0.parcels, [(hub_edge(5), 1)].into());
+}
+
+/// A relay that has let go of a partition no longer has the edges that it has named.
+#[test]
+fn a_scope_may_name_edges_that_are_gone() {
+    let mut rig = Rig::new();
+    let summaries = (0..8).flat_map(|epoch| (0..8).map(move |generation| (epoch, Some(generation))));
+    for (epoch, generation) in summaries {
+        let grants = [1, 2].map(|edge| hub_edge(edge).to_bytes()).into();
+        let scope = Some(Box::new(pb::Scope { grants, generation, ..Default::default() }));
+        let summary = pb::Summary { merge: u64::MAX, epoch, scope, keeps_bodies: true, ..Default::default() };
+        rig.ask_as_peer(1, 0, pb::peer_request::Kind::Summary(summary));
+    }
+    rig.run(10);
+    assert!(rig.is_whole(0) && rig.link_from(1, 0).is_some());
 }
 
 #[test]

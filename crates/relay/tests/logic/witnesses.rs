@@ -33,7 +33,7 @@ fn harm_at(disk: &MemoryDisk, bytes: &[u8], harm: impl Fn(&mut Vec<u8>, usize)) 
     assert_eq!(logs.filter_map(|(name, _)| disk.edit(&name, strike)?).count(), 1);
 }
 
-fn flip(disk: &MemoryDisk, bytes: &[u8]) {
+pub(crate) fn flip(disk: &MemoryDisk, bytes: &[u8]) {
     harm_at(disk, bytes, |data, at| data[at] ^= 1);
 }
 
