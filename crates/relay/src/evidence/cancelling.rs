@@ -90,12 +90,13 @@ struct Inquiry {
     began: BootTime,
     statements: BTreeMap<RelayId, pb::Statement>,
     /// While the custodians search: the fence that waits, and those that lack the bundle.
-    search: Option<(pb::Fence, BTreeSet<RelayId>)>,
+    search: Option<Box<(pb::Fence, BTreeSet<RelayId>)>>,
 }
 
 #[derive(Default)]
 pub(super) struct Inquiries {
-    open: BTreeMap<u64, Inquiry>,
+    /// Boxed, since rising keys leave half of each node empty.
+    open: BTreeMap<u64, Box<Inquiry>>,
     /// Those that two statements have not proven: when to answer all the same, and the authority's list.
     awaiting_third: VecDeque<(BootTime, pb::LoggedClearances)>,
     /// Written-off relays whose last lease the authority has waited out.
@@ -267,7 +268,7 @@ impl Recording<'_> {
             despite_receipts,
             is_search: false,
         };
-        let search = may_be_accepted.then(|| (fence.clone(), BTreeSet::new()));
+        let search = may_be_accepted.then(|| Box::new((fence.clone(), BTreeSet::new())));
         if may_be_accepted {
             (fence.until, fence.is_search) = (0, true);
         }
@@ -288,7 +289,7 @@ impl Recording<'_> {
             statements,
             search,
         };
-        inquiries.open.insert(inquiries.count, inquiry);
+        inquiries.open.insert(inquiries.count, Box::new(inquiry));
         self.fence_everywhere(net, partition, &fence)
     }
 
@@ -444,14 +445,14 @@ impl Recording<'_> {
     ) -> Option<()> {
         let open = &mut self.evidence.inquiries.open;
         let inquiry = open.get_mut(&number)?;
-        let (_, lacking) = inquiry.search.as_mut()?;
+        let (_, lacking) = inquiry.search.as_deref_mut()?;
         if may_hold {
-            let Inquiry { route, cancel, .. } = open.remove(&number)?;
+            let Inquiry { route, cancel, .. } = *open.remove(&number)?;
             self.answer(route, pb::CancelAnswer { cancel: Some(cancel), ..Default::default() });
             return Some(());
         }
         lacking.insert(custodian);
-        let (fence, _) = inquiry.search.take_if(|(_, lacking)| lacking.len() >= ZONES_NEEDED)?;
+        let (fence, _) = *inquiry.search.take_if(|search| search.1.len() >= ZONES_NEEDED)?;
         let partition = inquiry.partition;
         self.fence_everywhere(net, partition, &fence)
     }
@@ -487,7 +488,7 @@ impl Recording<'_> {
         if let Some(lost) = unheard.filter(|_| !inquiry.is_over) {
             // It may have been cleared between the statements and its lease's end, so they are taken anew.
             if logged.leaseless.contains(&lost.to_bytes()) && inquiries.leaseless.insert(lost) {
-                let Inquiry { route, cancel, .. } = inquiries.open.remove(&logged.request)?;
+                let Inquiry { route, cancel, .. } = *inquiries.open.remove(&logged.request)?;
                 self.effects.push_back(Effect::CancelAsked(route, Box::new(cancel)));
             }
             return None;
@@ -499,7 +500,7 @@ impl Recording<'_> {
             inquiries.awaiting_third.push_back((self.view.now + THIRD_WAIT, logged.clone()));
             return None;
         }
-        let Inquiry { route, epoch, partition, .. } = inquiries.open.remove(&logged.request)?;
+        let Inquiry { route, epoch, partition, .. } = *inquiries.open.remove(&logged.request)?;
         (epoch == self.view.layout.version(partition)).then(|| self.answer(route, answer))
     }
 

@@ -20,12 +20,25 @@ const READS_A_PASS: usize = 1_024;
 const PASSES_BETWEEN_SEARCHES: u64 = 60;
 
 /// The bundles that a record may be shrunk for.
-pub(super) type Ids = Arc<BTreeSet<BundleId>>;
+pub(super) enum Ids {
+    /// Over a thousand reads may wait for a slow disk, and a set for each would take more memory than its record.
+    One(BundleId),
+    Several(Arc<BTreeSet<BundleId>>),
+}
+
+impl Ids {
+    pub(super) fn contains(&self, bundle: &BundleId) -> bool {
+        match self {
+            Self::One(id) => id == bundle,
+            Self::Several(ids) => ids.contains(bundle),
+        }
+    }
+}
 
 /// For an edge's fences that have no position, or whose bundles may also be at others.
 #[derive(Default)]
 struct Search {
-    ids: Ids,
+    ids: Arc<BTreeSet<BundleId>>,
     /// The same, for the round after this one.
     next_ids: BTreeSet<BundleId>,
     from: Place,
@@ -135,7 +148,7 @@ impl MailWriter<'_> {
         if entry.is_shrunk() || self.may_shrink(&entry) {
             self.mail.cancelled.sought.remove(&sought);
         }
-        self.may_shrink(&entry).then(|| (grant, place, entry, Arc::new([bundle].into())))
+        self.may_shrink(&entry).then_some((grant, place, entry, Ids::One(bundle)))
     }
 
     fn search_on(&mut self) -> Option<(GrantId, Place, Entry, Ids)> {
@@ -149,7 +162,7 @@ impl MailWriter<'_> {
             return None;
         };
         search.from = after(place);
-        let ids = search.ids.clone();
+        let ids = Ids::Several(search.ids.clone());
         self.may_shrink(&entry).then_some((grant, place, entry, ids))
     }
 }
