@@ -63,7 +63,34 @@ One run each, on 8 cores of a machine at a load of 180, where a relay at rest ha
 | Its order to all, until accepted | 7,803 | 8,462 |
 
 Seven planted mistakes each fail a test in `tests/logic/hubs.rs`: naming no edge, digests that never differ, the second answer's coverage, a shelf that misses a bundle, a missed card, a Hello from before what is remembered, and a missed fork.
-The third passed at first, since its test held the link back one step too late. No test has a peer lose something between its two answers.
+The third passed at first, since its test held the link back one step too late.
+
+## Review
+
+A second reader went through the narrowing, and found no lost bundle and no false *caught up*.
+
+**A panic.** A relay that answers a filling peer sorts the edges by recipient. A scope comes from the wire, so it can name an edge that the relay has let go of, or never had, and the look-up ended the process.
+
+**The flood of cancellations** kept 8,476,531 bytes against a bound of 8,388,608. One guess was a summary's memory, but no merge ran during it. Counted step by step:
+
+| what | MB |
+| --- | --- |
+| The first burst of 2,048 inquiries, with their fences | 4.8 |
+| Four ticks of an expiry pass, whose reads of the cancelled bundles wait for the stuck disks | 1.6 |
+| The later inquiries, at their pace | 2.1 |
+
+A pass used to spend four seconds on the 20,000 idle edges, and so could miss a flood of three. Now one begins every two seconds, as it always did without idle edges.
+So the index only showed what a cancellation costs, and to slow the pass again would have hidden it. Inquiries are now boxed, as is the search that few of them have, and a read no longer has a set for its one id.
+The same flood keeps 6,070,011 bytes. The two were not counted apart.
+
+| tried | why it holds |
+| --- | --- |
+| A peer loses a named bundle between its answers (now a test) | Its generation has changed, so the second answer is empty and incomplete |
+| A seat is lent or handed back in between (by reading) | A custodian that stays has a new generation. One that has left keeps its own and its mail, but the asker's merge is for the old version and no longer counts |
+| Pairing and covering (by reading) | The outset is from before the first summary. The peer's word on the vacancy and on boots is from the turn in which it listed its edges |
+| A peer of 0.6.0 (by reading) | Its pong lacks the field, so it gets the summary that it always got. It sends no digests, and so is told no scope |
+| The indexes fall behind (by reading) | After the boot, a queue's bundles change in two places and its receipts in one. Each tells the indexes |
+| A hub's clearance from a peer that lags is refused (by reading) | The asker repeats it after 250 ms, to the authority too. That costs only time |
 
 ## What is left
 
