@@ -284,6 +284,7 @@ The tests are the bug's scenes, or else those that its file names.
 | http-730 | closed | [a connected gateway went on naming a hold that had ended](http-730-held-outlasts-the-hold.md) | [test_gateway_names_a_hold_that_has_ended](../../regressions/tests/devices/test_gateway_names_a_hold_that_has_ended.py) |
 | http-735 | closed | [a start with `--tickets` before failover was on ended the example dispatcher's orders](http-735-early-tickets-end-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
 | http-736 | closed | [the example dispatcher sent orders twice once it was given `--tickets`](http-736-first-tickets-repeat-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
+| http-1261 | **open** | [an import's appointments share one operation](http-1261-import-leads-share-one-operation.md) |  |
 | new-8 | closed | No file of its own | [test_issued_by](../../regressions/tests/test_issued_by.py) |
 | node-1 | closed | [secrets from systemd are refused](node-1-credentials-are-refused.md) | [test_secrets_from_systemd_are_refused](../../regressions/tests/relays/test_secrets_from_systemd_are_refused.py) |
 | node-2 | closed | [a node does not start behind a floating address](node-2-floating-address.md) | [test_authority_node_does_not_start_behind_a_floating_address](../../regressions/tests/relays/test_authority_node_does_not_start_behind_a_floating_address.py) |
@@ -899,6 +900,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-935 | closed | [a backup took a mark for proof that a bundle was never sent](truth-935-mark-is-taken-for-proof.md) |  |
 | truth-936 | closed | [a backup called a bundle unsent since it had not heard of the recipient's joining](truth-936-backup-believes-its-old-directory.md) |  |
 | truth-980 | closed | [a receipt was lost between two links](truth-980-receipt-lost-between-links.md) |  |
+| truth-1260 | **open** | [a replaced value that cannot be dated is only `maybe_late`](truth-1260-undated-replaced-value-is-only-maybe-late.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |
