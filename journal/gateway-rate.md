@@ -63,3 +63,14 @@ Two consumers lost and repeated nothing of 360,000 reports, through two kills an
 - One thread still opens each report's body, and stores it. The profile is flat, with a sixth in copying and comparing keys.
 - A stalled consumer's events go into blocks, at ten writes a byte. A new link reads all held receipts, and names only 20,000 edges as kept.
 - The library and `recv` have no window, since a phone's `sync` collects before anything reads.
+
+## Review
+
+On real processes, with debug builds, two or three senders and one or two consumers, nothing was lost:
+
+- Of 48,000 reports, both consumers got all through kills and second processes while batches were in side files.
+- A gateway that was killed with a side file could be copied and opened, or wiped. The wipe left an empty folder. No file had a confirmed report's text three seconds after the last confirmation.
+- With its side file deleted, a killed gateway rescued itself, gave a `damaged` notice, and got all 16,001 reports.
+- With 4,000 reports held at the relay, an urgent one passed, an order went out, and `/readyz` stayed ready.
+
+A full disk, a copy of a running gateway and a wipe under it lost nothing either, but no side file existed at those moments, so they prove little. Over 20,000 edges were not tried. Reading found [room that is not held](bugs/phone-1252-no-room-held-for-carried-records.md), and that an edge whose lead is spent is held like any other, which the manual now says.

@@ -66,6 +66,7 @@ The tests are the bug's scenes, or else those that its file names.
 | check-650 | closed | [the rewritten scene of file-19 passed on 0.5.0](check-650-a-scene-that-passed-unfixed.md) |  |
 | check-651 | closed | [P5 failed a backup that showed what it held](check-651-order-across-a-recipients-backups.md) | `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had` |
 | check-822 | closed | [a drill gives a restarted relay no time to copy large files](check-822-drill-ignores-large-files.md) |  |
+| check-1251 | **open** | [a redraw replaces the button that the desk's test is about to click (open)](check-1251-redraw-replaces-a-button.md) | `two_officers_work_a_shift` |
 | console-1 | closed | [a device's page says "revoked" while the revocation is pending](console-1-pending-looks-done.md) | [test_pending_restriction_looks_done](../../regressions/tests/permission/test_pending_restriction_looks_done.py) |
 | console-2 | closed | [Cancel on a slow "New invite" voided the old one, and showed none](console-2-cancel-voids-the-invite.md) | `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works` |
 | console-3 | closed | [six small faults of the console](console-3-small-faults.md) |  |
@@ -286,6 +287,7 @@ The tests are the bug's scenes, or else those that its file names.
 | http-730 | closed | [a connected gateway went on naming a hold that had ended](http-730-held-outlasts-the-hold.md) | [test_gateway_names_a_hold_that_has_ended](../../regressions/tests/devices/test_gateway_names_a_hold_that_has_ended.py) |
 | http-735 | closed | [a start with `--tickets` before failover was on ended the example dispatcher's orders](http-735-early-tickets-end-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
 | http-736 | closed | [the example dispatcher sent orders twice once it was given `--tickets`](http-736-first-tickets-repeat-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
+| http-1250 | **open** | [the desk's orders crawl on a slow disk (open)](http-1250-desk-orders-crawl-on-a-slow-disk.md) | `nothing_is_lost_or_shown_twice_while_the_desk_the_gateway_and_relays_are_killed` |
 | http-1261 | **open** | [an import's appointments share one operation](http-1261-import-leads-share-one-operation.md) |  |
 | new-8 | closed | No file of its own | [test_issued_by](../../regressions/tests/test_issued_by.py) |
 | node-1 | closed | [secrets from systemd are refused](node-1-credentials-are-refused.md) | [test_secrets_from_systemd_are_refused](../../regressions/tests/relays/test_secrets_from_systemd_are_refused.py) |
@@ -589,6 +591,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
 | phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
 | phone-1202 | **open** | [expired bundles behind a valid one each send a header](phone-1202-expired-behind-a-valid-bundle.md) |  |
+| phone-1252 | **open** | [no room is held for records that a merge carries (open)](phone-1252-no-room-held-for-carried-records.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
