@@ -46,4 +46,23 @@ Raft's frames went through the thread that applies commands. A command of severa
 
 A new incoming link still waits for the busy thread, so each node keeps its links open ahead of need. That also spares an election two round trips. A probe waits a second at most for the logic, since its silence ends all links to that node.
 
-Raft no longer notices a leader whose logic hangs for good. Such a leader counts as serving no relay, and hands over after 30 s, by the rule for one that relays cannot reach. No test shows that.
+Raft no longer notices a leader whose logic hangs for good. Such a leader counts as serving no relay, and hands over after 30 s, by the rule for one that relays cannot reach.
+
+## Review
+
+**The won vote.** openraft's `save_vote` says that the vote must be on the disk before the call returns, so the deferred write breaks the letter of its contract. We read what 0.10.2 does with the *committed* flag after a start. Read that again when openraft is upgraded.
+
+| a crash leaves | what follows |
+| --- | --- |
+| The leader's own vote, without the flag | `Engine::startup` strips that flag anyway. Answers to votes are adopted without it, so the node cannot lead that term again |
+| A follower's vote, without the flag | It still binds, since no vote lies between the two forms. But the node no longer waits a Raft lease out before it votes. Only openraft's lease reads rely on that wait, and **the authority must not use them**. Each checkpoint goes through the log |
+| Entries of that term | The flag is written ahead of them, in the same batch |
+
+The other nodes remember only what a node has reported as saved, so a lost flag does not pass for a rollback.
+
+**The early reign.** Relays are judged only once the reign's first entry is applied, which follows all earlier entries, and no checkpoint is proposed before half of them are heard.
+The wait for old leases now starts a sync earlier, but still after a majority has voted. An old leader can commit nothing that it proposes after that, and a lease's age counts from its nonce, which is older than the proposal.
+
+**The late `SkipNumbers`.** Numbers are drawn when an entry is applied, so none precedes it. One reader does mind, which is [restore-1241](bugs/restore-1241-skipped-numbers-count-as-rows.md).
+
+**Idle links.** Votes use a link that may be idle for days. TCP's keepalive, every 30 s, holds it open in firewalls.

@@ -32,3 +32,8 @@ The lookout remembers mail for 3 s, since it finds a peer silent only after that
 In the simulator, phones that have been idle for one to five minutes lose their zone, with round trips of 40 to 120 ms. Of 233 live deliveries in twelve seeds, p99 was 1.2 s and the longest 1.5 s.
 
 A phone has no lookout in its first half minute, on a byte budget, in a browser, or without Noise.
+
+## Review
+
+Lookouts can fill a relay's open files, which is [phone-1240](bugs/phone-1240-lookouts-shut-phones-out.md).
+By reading, the rest held: a revoked or suspended phone gets no alarm, nor does any phone from a stale relay, and an alarm causes nothing but a ping.

@@ -591,6 +591,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
 | phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
 | phone-1202 | **open** | [expired bundles behind a valid one each send a header](phone-1202-expired-behind-a-valid-bundle.md) |  |
+| phone-1240 | **open** | [lookouts take a relay's last open files, and phones are turned away](phone-1240-lookouts-shut-phones-out.md) | [test_lookouts_make_way_for_phones](../../regressions/tests/relays/test_lookouts_make_way_for_phones.py) |
 | phone-1252 | **open** | [no room is held for records that a merge carries (open)](phone-1252-no-room-held-for-carried-records.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
@@ -738,6 +739,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-999 | **open** | [a new edge to a leaver whose leaving is held up is open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) |  |
 | restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-1062 | **open** | [a revocation during an election beside a slow disk stops deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) |  |
+| restore-1241 | **open** | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |

@@ -45,6 +45,19 @@ def test_a_long_command_causes_no_election(net, control, where):
     assert net.status()["term"] == term
 
 
+@pytest.mark.bug("restore-1061")
+def test_a_leader_whose_logic_hangs_for_good_is_replaced(net, control):
+    relays = [net.nodes[name] for name in net.nodes.relays]
+
+    def is_releasing():
+        return all(relay.probe("/readyz/releasing") == 200 for relay in relays)
+
+    leader = net.leader()
+    with logic_held_up(net.nodes[next(it for it in net.nodes.authorities if (it == leader) != control)]):
+        time.sleep(12)
+        assert wait_for(is_releasing, 40)
+
+
 @pytest.mark.bug("restore-218")
 def test_deliveries_go_on_through_an_election_beside_a_slow_disk(deploy, control):
     net = deploy(start=False)
