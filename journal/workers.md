@@ -84,3 +84,20 @@ A drain then goes in windows of 20 KiB, and probably outlasts its extents, which
 | Note a turn's handovers together | 3% |
 
 Receipts, accepts, merges and the gate stay on one thread, and were over a third of its work. So this design cannot give five times on eight cores, which would take shards.
+
+## Review
+
+The change was read for any way in which a byte could leave late, and none was found.
+
+| path | why it holds |
+| --- | --- |
+| A revocation, a stale lease or an expiry during a loan | All three reset the link through `Fence::reset`, and dropping a lent link severs its socket. A worker lets go of the socket before its loan is back |
+| A batch that a worker packs | Its parcels count as unsent, and set the timer, from the moment of their permits |
+| A plain edge's turn | It only reads. The clearance, cancellations, missions and the gate are asked for each bundle as it is written |
+| The gateway's credit for ordinary mail | Bytes that a worker holds count against it, and their write wakes the session. A plain turn can pass it by about 32 KiB, which the gateway stores |
+| A dismissal while a worker holds parcels | The link is reset, as with any parcel that has not left. The phone then hears no reason, and dials again |
+
+A new test wakes trapped workers under a stale lease. With the sever made to do nothing, a stalled reader got 2,048 late bytes, and with it none.
+
+A like test for an expiry was not kept, since it races its own setup. With orders valid for 30 s it failed twice on a starved host, and the run whose output was kept ended in the setup, where a reader got no first bundle.
+With 80 s it ran once to its end, and none of the 16 readers got a late byte.

@@ -10,9 +10,11 @@ use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use postern_admin::Action;
-use postern_cluster::{Node, Role};
+use postern_cluster::{Node, Role, ZONES};
+use postern_faults::Faults;
+use postern_wire::limits::LEASE_AGE_MAX;
 
-use crate::scene::{BUNDLES, HOUR, Scene, eventually};
+use crate::scene::{BUNDLES, Gang, HOUR, Scene, eventually};
 
 /// More than there are thieves, so that each thief's bytes find a worker that is still awake.
 const WORKERS: usize = 40;
@@ -60,8 +62,8 @@ impl Trap {
     }
 }
 
-#[test]
-fn a_worker_that_freezes_alone_holds_no_revocation_up_and_leaks_nothing_when_it_wakes() {
+/// Has a gang read from one relay until its workers are caught with the gang's bytes. They wake once `forbid` has returned.
+fn assert_late_workers_leak_nothing(forbid: impl FnOnce(&Scene, &Gang)) -> Scene {
     let scene = Scene::empty(1, |cluster| {
         cluster.configure(|node, config| {
             config.extend((node.role == Role::Relay).then(|| ("workers".into(), (WORKERS as i64).into())))
@@ -74,8 +76,26 @@ fn a_worker_that_freezes_alone_holds_no_revocation_up_and_leaks_nothing_when_it_
     gang.read_until_stuck();
     assert!(trap.caught.load(Ordering::SeqCst) > 0);
 
-    scene.await_commit(scene.restrict(Action::Revoke, gang.edges_from_a()));
+    forbid(&scene, &gang);
     gang.assert_gets_nothing_more(|| trap.is_open.store(true, Ordering::SeqCst));
     assert_eq!(crate::start_time(&north), started);
+    scene
+}
+
+#[test]
+fn a_worker_that_freezes_alone_holds_no_revocation_up_and_leaks_nothing_when_it_wakes() {
+    let scene = assert_late_workers_leak_nothing(|scene, gang| {
+        scene.await_commit(scene.restrict(Action::Revoke, gang.edges_from_a()));
+    });
     assert_eq!(scene.collect("c"), ["a"; BUNDLES]);
+}
+
+#[test]
+fn a_worker_that_wakes_under_a_stale_lease_leaks_nothing() {
+    assert_late_workers_leak_nothing(|scene, _| {
+        for zone in ZONES {
+            scene.cluster.pause(&scene.cluster.authority(zone).unwrap().name).unwrap();
+        }
+        thread::sleep(LEASE_AGE_MAX);
+    });
 }
