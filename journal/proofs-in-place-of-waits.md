@@ -27,7 +27,7 @@ West cannot pair while south shuns nobody. It used to try every 2 s, and now res
 
 **The planner** is not in the model, which lets any custodian be vacated at any time. `survivors/planner.rs` shows the real one all 1,024 states of three custodians and their links.
 At first it vacated beside any unheard survivor, even one that was still being filled. Such a copy cannot pair, and the new vacancy replaces the earlier one that covered it. So the unheard survivor must have last reported itself whole.
-We found that by reading, after `--scene incident` had a reconnect of 13 s. That scene has not been played since, so it is not shown to be the cause.
+We found that by reading, after `--scene incident` had a reconnect of 13 s. That scene now fails [for another reason](bugs/custody-1230-spread-placement-forces-waits.md), so this is not shown to be the cause.
 
 ## A phone hears that a custodian is back
 
@@ -106,3 +106,17 @@ Those 2.7 s include the old disk's start: the longest accept, which needed that 
 
 **Not done.** A relay still reports a silent peer only with its next report, up to a second later, so the time in which a second fault forces a wait is still 2 to 3 s.
 What covers and heirs cost in CPU with thousands of partitions has not been measured.
+
+## Review
+
+The rules for words, covers and seats that are handed back were read against the model, and do what it does. Covers rest on the first custodian holding a bundle before it copies it, which `keep.rs` does.
+All courses of `--scene triples` pass. `--scene incident` [does not](bugs/custody-1230-spread-placement-forces-waits.md).
+
+The model has only bundles, but a resting heir also lacks the old receipts and the wake tokens. For up to 50 s, a sender that asks it hears of no earlier delivery, and the custodians behind it wait out its wake shift of 5 s.
+
+| option | |
+| --- | --- |
+| The heir fetches everything but bundles at once | Not built. It would check every receipt's signature at second 10 of each slow reboot |
+| **A request for receipts goes to another custodian, and an heir calls last** | Tried in logic tests, and not merged yet. Every relay reads from the placement who is an heir. Beside a relay of 0.6.0, which keeps the old order, a phone may be woken twice |
+
+While any of its copies rests, a relay writes no milestone. If it reboots then, and a second custodian is dead, its last minute of mail waits until that one is given up. That costs only time, and is left as it is.
