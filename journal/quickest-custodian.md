@@ -58,8 +58,11 @@ In that bug's seed the longest accept fell from 1,104 to 645 ms.
 ## Placement
 
 The first placement had four lanes, so a relay was in four triples. In a zone of three, two lanes coincided, and one triple had half of a relay's mail.
-It now has every lane whose three arcs are within two of each other: 19 triples on about ten peers. A reach of three would give 37, but its 14 peers would leave repair no room under the limit of 16.
+We tried every lane whose three arcs are within two of each other: 19 triples on about ten peers. A reach of three would give 37, but its 14 peers would leave repair no room under the limit of 16.
 No single peer has less of a relay's mail than before: the nearest has 5 parts in 19. What shrinks is the share that waits when two relays are slow or down together. The gain was not measured under load.
+
+**That was taken back.** `6bdcde6d` has the code. With it, `postern-sim --scene incident` had a reconnect of 44 s, for a bound of 2. Among nine relays every triple then has partitions, so the incident's three faults always meet on some, and a few of those waits are forced.
+Spreading makes such mailboxes fewer, and likelier to exist. It should come back only with a figure for its gain, and once an heir fetches first what has one whole copy left.
 
 A relay whose processor is behind for two minutes sheds a quarter of its load at a time. The rule for slow disks moves everything, but here a busy partition may be the cause, and would then empty one relay after another.
 

@@ -27,23 +27,6 @@ fn the_first_placement_is_even_and_has_few_peers_at_any_size() {
 }
 
 #[test]
-fn no_two_peers_have_much_of_a_relays_first_partitions() {
-    for (per_zone, partitions, percent) in [(2, 256, 40), (3, 256, 20), (20, 1024, 10), (20, 16_384, 10)] {
-        let world = World::new(per_zone, partitions);
-        let custodians = world.custodians();
-        let most = custodians
-            .iter()
-            .step_by(partitions / 256)
-            .map(|triple| custodians.iter().filter(|it| *it == triple).count())
-            .max();
-        assert!(
-            most <= Some(partitions / per_zone * percent / 100),
-            "{most:?} of {partitions} at {per_zone} a zone"
-        );
-    }
-}
-
-#[test]
 fn a_relay_that_stays_behind_sheds_partitions_until_it_keeps_up_and_gets_them_back_much_later() {
     for (keeps_up_with, kept) in [(40, 30..=40), (0, 16..=20)] {
         let mut world = World::new(4, 256);

@@ -52,7 +52,8 @@ fn every_query_of_the_dashboard_has_an_answer_and_follows_the_network() {
 
     desk.send("a", "b", "order");
     shows(&[("Bundles held", 3.0)]);
-    assert!(shown("Bundles a second") > Some(0.0));
+    // A bundle is held before it counts as stored, and a scrape can fall between the two.
+    eventually("Bundles a second is above 0", || shown("Bundles a second") > Some(0.0));
     ["relay-south-0", "relay-west-0"].iter().for_each(|relay| desk.cluster().kill(relay).unwrap());
     desk.run("revoke --device b --yes --timeout 1s").exits(3);
     shows(&[("Nodes down", 2.0), ("Pending revocations", 1.0), ("Accepting", 0.0)]);
