@@ -152,3 +152,17 @@ All 216 parts of the history passed the fleet's checker. The second checker ran 
 | `redial` | `relay:south:4` | 8% | 1.4 | 1.11 | 10% | 90% | one thread was full |
 | `redial` | `relay:south:5` | 7% | 1.2 | 1.43 | 4% | 57% | waiting for others |
 | `redial` | `relay:north:2` | 7% | 0.4 | 1.43 | 62% | 93% | a slower machine; one thread was full |
+
+## After the workers and the choice of a custodian
+
+`bench/muster slow --seed 7301` on one machine, three runs of each build in turn. [The manual](../docs/performance.md#the-whole-fleet-on-slow-machines) has each run. The full table by cause needs separate machines, and has not been taken again.
+
+| median | 0.6.0 | the build |
+| --- | --- | --- |
+| Reconnect p50; p99, s | 41; 90 | 0.11; 11.4 |
+| The muster's length, for 60 s scheduled | 144 s | 67 s |
+| Cores that a relay used, of 1.2 | 0.37 | 0.45 |
+| Relays' disks at the end | 29 GB | 36 GB |
+
+Both changes were timed together, so this does not say what each gains. A relay still uses little over a third of its cores.
+In the two quiet runs, the slowest 1% waited a mean of 16 and 23 s at the slowest relay, and under 0.2 s at any other. So the next gain is to move those phones, or never to let them start there. The larger disks are not explained.

@@ -62,7 +62,7 @@ The tests are the bug's scenes, or else those that its file names.
 | check-2 | **open** | [a broken set-up passed for an open bug, and CI played no control](check-2-open-bugs-took-any-error.md) |  |
 | check-3 | **open** | [tests that failed once each, and nobody found why](check-3-tests-that-failed-once.md) |  |
 | check-4 | **open** | [seeds that fail](check-4-failing-seeds.md) |  |
-| check-5 | closed | [the documents disagreed with each other in 16 places](check-5-documents-disagreed.md) |  |
+| check-5 | **open** | [the documents disagreed with each other in 16 places](check-5-documents-disagreed.md) |  |
 | check-650 | closed | [the rewritten scene of file-19 passed on 0.5.0](check-650-a-scene-that-passed-unfixed.md) |  |
 | check-651 | closed | [P5 failed a backup that showed what it held](check-651-order-across-a-recipients-backups.md) | `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had` |
 | check-822 | closed | [a drill gives a restarted relay no time to copy large files](check-822-drill-ignores-large-files.md) |  |
