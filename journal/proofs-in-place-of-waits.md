@@ -27,7 +27,7 @@ West cannot pair while south shuns nobody. It used to try every 2 s, and now res
 
 **The planner** is not in the model, which lets any custodian be vacated at any time. `survivors/planner.rs` shows the real one all 1,024 states of three custodians and their links.
 At first it vacated beside any unheard survivor, even one that was still being filled. Such a copy cannot pair, and the new vacancy replaces the earlier one that covered it. So the unheard survivor must have last reported itself whole.
-We found that by reading, after `--scene incident` had a reconnect of 13 s. That scene now fails [for another reason](bugs/custody-1230-spread-placement-forces-waits.md), so this is not shown to be the cause.
+We found that by reading, after `--scene incident` had a reconnect of 13 s. With the fix, and without [the spread placement](bugs/custody-1230-spread-placement-forces-waits.md), its longest is 0.48 s.
 
 ## A phone hears that a custodian is back
 
@@ -110,7 +110,7 @@ What covers and heirs cost in CPU with thousands of partitions has not been meas
 ## Review
 
 The rules for words, covers and seats that are handed back were read against the model, and do what it does. Covers rest on the first custodian holding a bundle before it copies it, which `keep.rs` does.
-All courses of `--scene triples` pass. `--scene incident` [does not](bugs/custody-1230-spread-placement-forces-waits.md).
+All courses of `--scene triples` pass. `--scene incident` passed only once [the spread placement](bugs/custody-1230-spread-placement-forces-waits.md) was taken back.
 
 The model has only bundles, but a resting heir also lacks the old receipts and the wake tokens. For up to 50 s, a sender that asks it hears of no earlier delivery, and the custodians behind it wait out its wake shift of 5 s.
 

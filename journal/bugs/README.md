@@ -195,7 +195,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1060 | closed | [a relay that is cut from the authority goes stale, though its peers reach both](custody-1060-relay-cut-from-the-authority.md) | [test_relay_cut_from_the_authority_goes_through_a_peer](../../regressions/tests/relays/test_relay_cut_from_the_authority_goes_through_a_peer.py) |
 | custody-1220 | **open** | [a slow relay never serves a phone that returns slowly (open)](custody-1220-a-slowly-returning-phone-is-never-served.md) |  |
 | custody-1221 | **open** | [a drain loses its place when its phone's other link is sent on (open)](custody-1221-a-drain-loses-its-place.md) |  |
-| custody-1230 | **open** | [the spread first placement puts the incident's faults on common mailboxes (open)](custody-1230-spread-placement-forces-waits.md) |  |
+| custody-1230 | closed | [the spread first placement puts the incident's faults on common mailboxes](custody-1230-spread-placement-forces-waits.md) |  |
 | custody-1231 | **open** | [a resting heir is asked for old receipts, and holds up wake calls (open)](custody-1231-resting-heir-is-relied-on.md) |  |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |

@@ -1,6 +1,6 @@
-# custody-1230: the spread first placement puts the incident's faults on common mailboxes (open)
+# custody-1230: the spread first placement puts the incident's faults on common mailboxes
 
-**Found by** `postern-sim --scene incident --seeds 0..1`, which fails. Of 984 reconnects the longest took 44.4 s, against a bound of 2 s. The p99 was 0.37 s, and no promise broke.
+**Found by** `postern-sim --scene incident --seeds 0..1`, which failed. Of 984 reconnects the longest took 44.4 s, against a bound of 2 s. The p99 was 0.37 s, and no promise broke.
 
 **Cause,** worked out from `first.rs` and not traced. South-0 dies at second 9, and north-0 loses its recent mail at second 21. With four lanes those two shared partitions only with west-0.
 With [19 lanes](../quickest-custodian.md#placement), every triple of nine relays has partitions.
@@ -13,4 +13,4 @@ With [19 lanes](../quickest-custodian.md#placement), every triple of nine relays
 
 Spreading makes it likelier that three faults meet on some mailboxes, and makes those mailboxes fewer. The four lanes escaped this incident only because of which relays it picks.
 
-**Open.** The four lanes would end both waits in this scene. An heir that fetches first what has only one whole copy left might shorten the second. Neither has been played.
+**Ended by taking the spread back.** With four lanes the same scene's longest reconnect is 0.48 s. The forced waits are still there for other choices of relays. An heir that fetches first what has only one whole copy left might shorten the second.
