@@ -3,11 +3,11 @@
 // Code is named by its hash, so a page never runs with a worker or an engine from another release.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import fs from "node:fs";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
-import { gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
 
 const [engine, folder] = process.argv.slice(2);
@@ -38,8 +38,8 @@ function add(stem, extension, bytes) {
 }
 
 const TEXTS = readTexts();
-// Not `.gz`, which some servers unpack on the way.
-const ENGINE_FILE = add("engine", "bin", gzipSync(fs.readFileSync(engine), { level: 9 }));
+// Not `.zst`, which some servers unpack on the way.
+const ENGINE_FILE = add("engine", "bin", execFileSync("zstd", ["-19", "--stdout", engine], { maxBuffer: Infinity }));
 const WORKER_FILE = add("worker", "js", compile("worker/worker.ts", { ENGINE_FILE }));
 const page = String(read("src/page/index.html"))
   .replace("page.js", add("page", "js", compile("page/page.tsx", { WORKER_FILE, TEXTS })))

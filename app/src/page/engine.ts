@@ -53,6 +53,7 @@ export function start(takesOver: boolean): void {
     "locks" in navigator &&
     "storage" in navigator &&
     "getDirectory" in navigator.storage &&
+    // Only as a sign of age: the app is tested in no browser that lacks it.
     "DecompressionStream" in window
   )) {
     return view.set({ screen: "failed", why: "unsupported" });

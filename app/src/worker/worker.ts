@@ -1,5 +1,6 @@
 // Runs the engine, and lends it the browser's sockets, clocks and files. Only a worker can sync a file and wait for that.
 
+import { decompress } from "fzstd";
 import type { Bytes, Effect, FromWorker, Input, Outcome, ToWorker } from "../protocol";
 import { Wasi } from "./wasi";
 
@@ -107,11 +108,10 @@ function dial(link: number, url: string): void {
   socket.onclose = closed;
 }
 
-/** It is packed by the build, so that the first load is small whatever serves it. */
+/** It is packed by the build, so that the first load is small whatever serves it. Few browsers unpack zstd on request. */
 async function compile(): Promise<WebAssembly.Module> {
   const packed = await fetch(ENGINE_FILE);
-  const unpacked = new Response(packed.body?.pipeThrough(new DecompressionStream("gzip")));
-  return WebAssembly.compile(await unpacked.arrayBuffer());
+  return WebAssembly.compile(decompress(new Uint8Array(await packed.arrayBuffer())) as Bytes);
 }
 
 /** What the standard calls a file that is in use, and what WebKit does. */

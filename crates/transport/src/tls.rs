@@ -10,9 +10,10 @@ use bytes::BytesMut;
 use postern_wire::{Knock, PublicKey, Service, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
 use rustls::crypto::aws_lc_rs::kx_group::{X25519, X25519MLKEM768};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::crypto::{CryptoProvider, GetRandomFailed, KeyProvider, SecureRandom, WebPkiSupportedAlgorithms};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, Signer};
@@ -29,11 +30,34 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x6
 
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
-/// A client also makes a key for its first classical group. X25519's is part of the hybrid's, and so is free.
-/// The default would be P-384, which no server of ours picks.
+/// It names only what a link uses. The default provider would bring TLS 1.2 and the code for certificates into the
+/// web app, whose first load may come over a slow link.
 static CLIENT_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    Arc::new(CryptoProvider { kx_groups: vec![X25519MLKEM768, X25519], ..CryptoProvider::clone(&PROVIDER) })
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![TLS13_AES_256_GCM_SHA384, TLS13_AES_128_GCM_SHA256],
+        // A client also makes a key for its first classical group. X25519's is part of the hybrid's, and so is free.
+        kx_groups: vec![X25519MLKEM768, X25519],
+        signature_verification_algorithms: WebPkiSupportedAlgorithms { all: &[], mapping: &[] },
+        secure_random: &ForRawKeys,
+        key_provider: &ForRawKeys,
+    })
 });
+
+/// The rest of a provider whose keys are all [`OwnKey`]s.
+#[derive(Debug)]
+struct ForRawKeys;
+
+impl SecureRandom for ForRawKeys {
+    fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
+        aws_lc_rs::rand::fill(bytes).map_err(|_| GetRandomFailed)
+    }
+}
+
+impl KeyProvider for ForRawKeys {
+    fn load_private_key(&self, _: PrivateKeyDer<'_>) -> Result<Arc<dyn rustls::sign::SigningKey>, Error> {
+        Err(Error::General("a link's key is not loaded from a file".into()))
+    }
+}
 
 pub(super) fn prepare(key: &SigningKey) -> (Arc<CertifiedKey>, Arc<ClientConfig>) {
     let key_info = [&KEY_INFO_PREFIX[..], &key.public().0].concat();
