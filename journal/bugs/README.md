@@ -66,7 +66,7 @@ The tests are the bug's scenes, or else those that its file names.
 | check-650 | closed | [the rewritten scene of file-19 passed on 0.5.0](check-650-a-scene-that-passed-unfixed.md) |  |
 | check-651 | closed | [P5 failed a backup that showed what it held](check-651-order-across-a-recipients-backups.md) | `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had` |
 | check-822 | closed | [a drill gives a restarted relay no time to copy large files](check-822-drill-ignores-large-files.md) |  |
-| check-1251 | **open** | [a redraw replaces the button that the desk's test is about to click (open)](check-1251-redraw-replaces-a-button.md) | `two_officers_work_a_shift` |
+| check-1251 | closed | [a redraw replaces the button that an officer is about to click](check-1251-redraw-replaces-a-button.md) | `two_officers_work_a_shift` |
 | console-1 | closed | [a device's page says "revoked" while the revocation is pending](console-1-pending-looks-done.md) | [test_pending_restriction_looks_done](../../regressions/tests/permission/test_pending_restriction_looks_done.py) |
 | console-2 | closed | [Cancel on a slow "New invite" voided the old one, and showed none](console-2-cancel-voids-the-invite.md) | `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works` |
 | console-3 | closed | [six small faults of the console](console-3-small-faults.md) |  |

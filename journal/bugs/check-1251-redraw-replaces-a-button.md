@@ -1,9 +1,9 @@
-# check-1251: a redraw replaces the button that the desk's test is about to click (open)
+# check-1251: a redraw replaces the button that an officer is about to click
 
-**Found by** CI at a load of about 200: the click on *Take back* met a stale element, just after the order had been sent again.
+**Found by** CI on two loaded hosts: the click on *Take back* met a stale element, just after the order had been sent again.
 
-**Cause,** by reading. The driver finds an element and clicks it in two requests. `fill` patches children by their position, so a button is replaced when the nodes before it change. An officer's click would be lost only if that happened between press and release.
+**Cause.** `fill` patched children by their position, so a button was replaced whenever a remark came or went before it. An officer's click was lost if that happened between press and release.
 
-**Open.** No fix has been tried. Either `fill` keeps a button whose meaning stays, or the driver finds a stale element again.
+**Fix.** Nodes now come and go at the first place where the old and the new differ, so all behind it stay. Having the test's driver find the element again would have hidden the lost click.
 
-**Test.** `two_officers_work_a_shift`, by chance.
+**Test.** `two_officers_work_a_shift` holds on to the button while the remark comes.

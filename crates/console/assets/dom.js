@@ -31,12 +31,19 @@ export function fill(node, ...children) {
     [...node.querySelectorAll("a, button")].find((next) => meaning(next) === missed)?.focus({ preventScroll: true });
 }
 
+const isAlike = (old, next) => old.nodeName === next?.nodeName && old.className === next.className;
+
+/** Nodes come and go at the first difference, so that a button behind a new remark stays the same button. */
 function patchChildren(node, children) {
-  while (node.childNodes.length > children.length) node.lastChild.remove();
+  const olds = [...node.childNodes];
+  const differing = olds.findIndex((old, index) => !isAlike(old, children[index]));
+  const [start, surplus] = [differing < 0 ? olds.length : differing, olds.length - children.length];
+  olds.slice(start, start + Math.max(surplus, 0)).forEach((old) => old.remove());
+  children.slice(start, start + Math.max(-surplus, 0)).forEach((next) => node.insertBefore(next, olds[start] ?? null));
   children.forEach((next, index) => {
     const old = node.childNodes[index];
-    if (!old) node.append(next);
-    else if (old.nodeName !== next.nodeName) old.replaceWith(next);
+    if (old === next) return;
+    if (old.nodeName !== next.nodeName) old.replaceWith(next);
     else if (old instanceof Element) patch(old, next);
     else if (old.data !== next.data) old.data = next.data;
   });

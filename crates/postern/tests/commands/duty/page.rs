@@ -67,9 +67,11 @@ fn two_officers_work_a_shift() {
     omar.shows(".legend", "Acknowledged1On its way1");
     omar.click(".details");
     omar.shows(".recipients tbody tr:first-child", "benWith the relays");
+    omar.run("window.held = document.querySelector('.take-back')", "");
     omar.click(".again");
     omar.click("dialog .primary");
     omar.shows(".remark", "Sent again by \u{2068}Omar");
+    assert_eq!(omar.run("return held.matches('body .take-back')", ""), true, "the remark replaced a button");
     omar.click(".take-back");
     omar.click("dialog .primary");
     dana.shows(".remark", "Taken back by \u{2068}Omar");
