@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use super::{IDLE_TIME, directory};
 use crate::Desk;
 use crate::book::Stage;
-use crate::fact::{Fact, PartId, Target};
+use crate::fact::{Fact, Number, PartId, Target};
+use crate::history::Writer;
 use crate::peer::Refusal;
 
 /// The gateway's answers which mean that it has queued nothing, and never will.
@@ -35,49 +36,65 @@ pub(super) fn step(desk: &Desk) -> Result<()> {
         );
     }
     // Orders leave in the order in which they were given. One that cannot leave holds up no answer to an SOS.
-    let results = [
-        acknowledgements.into_iter().try_for_each(|part| send(desk, part)),
-        orders.into_iter().try_for_each(|part| send(desk, part)),
-    ];
+    let results = [send_all(desk, &acknowledgements), send_all(desk, &orders)];
     results.into_iter().collect::<Result<()>>()?;
     desk.gateway.ordered.wait(seen, IDLE_TIME);
     Ok(())
 }
 
-fn send(desk: &Desk, part: PartId) -> Result<()> {
-    let fact = match offer(desk, part).and_then(|may_go| may_go.then(|| submit(desk, part)).transpose()) {
-        Ok(None) => return Ok(()),
-        Ok(Some(id)) => Fact::Sent(part, id),
-        Err(error) => Fact::Refused(part, Refusal::with(&error, &FINAL).ok_or(error)?),
-    };
-    desk.history.writer().add(desk.clock.now(), vec![fact])?;
-    desk.gateway.sent.raise();
-    // It may have been taken back meanwhile.
-    desk.gateway.ordered.raise();
-    Ok(())
+/// Only one part at a time is in doubt, so the others can still be taken back with certainty. To spare the disk, one
+/// write has a part's answer and the next one's offer.
+fn send_all(desk: &Desk, parts: &[PartId]) -> Result<()> {
+    if parts.is_empty() {
+        return Ok(());
+    }
+    // While the gateway is down this fails, so nothing is offered to it.
+    let needs_tickets = directory::ask_device(desk)?.failover;
+    let mut answers = Vec::new();
+    let sent = parts.iter().try_for_each(|&part| {
+        let bundle = offer(desk, part, needs_tickets, &mut answers)
+            .and_then(|may_go| may_go.then(|| submit(desk, part)).transpose());
+        answers.extend(match bundle {
+            Ok(bundle) => bundle.map(|id| Fact::Sent(part, id)),
+            Err(error) => Some(Fact::Refused(part, Refusal::with(&error, &FINAL).ok_or(error)?)),
+        });
+        Ok(())
+    });
+    record(desk, desk.history.writer(), answers)?;
+    sent
 }
 
-/// Records that the gateway may have the part, unless it has been taken back first. Returns whether it may go.
-fn offer(desk: &Desk, id: PartId) -> Result<bool> {
+/// Records the `answers` so far, and that the gateway may have the part, unless it has been taken back first.
+/// Returns whether it may go.
+fn offer(desk: &Desk, id: PartId, needs_ticket: bool, answers: &mut Vec<Fact>) -> Result<bool> {
     if desk.history.book().part(id).is_some_and(|(_, part)| part.stage == Stage::Offered) {
         return Ok(true);
     }
-    // While the gateway is down this fails, so the part stays one that can be taken back with certainty.
-    let ticket = match directory::ask_device(desk)?.failover {
+    let ticket = match needs_ticket {
         true => Some(desk.gateway.peer.post::<Prepared>("/v1/tickets", None, &request(desk, id)?)?.ticket),
         false => None,
     };
-    let mut writer = desk.history.writer();
+    let writer = desk.history.writer();
     let may_go = desk.history.book().part(id).is_some_and(|(sent, part)| sent.must_send(part));
     if may_go {
-        let (has_ticket, record) =
-            (ticket.is_some(), writer.add(desk.clock.now(), vec![Fact::Offered(id, ticket)])?);
-        drop(writer);
+        let offer = record(desk, writer, answers.drain(..).chain([Fact::Offered(id, ticket)]).collect())?;
         // A standby that had the order and not its ticket would make another, and send the order twice. A standby
         // that is down must not stop orders, though.
-        desk.mirror.iter().filter(|_| has_ticket).for_each(|mirror| mirror.try_to_copy(record));
+        desk.mirror.iter().filter(|_| needs_ticket).for_each(|mirror| mirror.try_to_copy(offer));
     }
     Ok(may_go)
+}
+
+/// An answer that cannot be stored leaves its part offered, so the gateway is asked again.
+fn record(desk: &Desk, mut writer: Writer, facts: Vec<Fact>) -> Result<Number> {
+    let has_answer = facts.iter().any(|fact| !matches!(fact, Fact::Offered(..)));
+    let last = writer.add(desk.clock.now(), facts)?;
+    if has_answer {
+        desk.gateway.sent.raise();
+        // It may have been taken back meanwhile.
+        desk.gateway.ordered.raise();
+    }
+    Ok(last)
 }
 
 /// Safe to repeat, at this gateway by the key, and at its standby by the ticket.
