@@ -47,6 +47,16 @@ Reserving cores would have left the clusters' floods fewer than they had. If the
 
 That is 19 to 22, and misses the aim of 15. The rest is in the scenes' CPU. On two cores the stages take turns, and the scenes alone need over two hours.
 
+## On a slow host
+
+One run took 73 minutes, on a host where the builds took ten. Seventeen tests failed, and two of those were real.
+
+| failed | cause | change |
+| --- | --- | --- |
+| Nine searches of the logic, at 30 minutes each | They took only spare time, and there was none | They have the normal priority, and run while the Rust clusters mostly wait |
+| `killed_applications`, and the scene of truth-102 | Each syncs tens of thousands of times, one after the other. The first takes 44 s on an idle disk. Beside the scenes, a sync has taken 65 ms. That this ended them is inferred, since the run's log was cut | The scenes wait for the Rust clusters. Both tests may take about twice as long before the runner calls them hung; their work and checks are the same |
+| The fence's tests of expiry | The set-up had to fit into 15 s. With 65 ms added to each sync it takes 55 | The orders' validity grows with the time that the phones took to join. With that delay they pass, in 6 minutes |
+
 ## The quick tests
 
 Of 2,096 tests that start no cluster and are no long search, 200 took over a second of CPU, and nearly nine tenths of all of it. They lie in a dozen modules, which the profile `quick` leaves out, along with tests that wait out a deadline.

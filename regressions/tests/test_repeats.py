@@ -166,6 +166,7 @@ def test_a_busy_servers_standby_does_not_revive_what_was_withheld(net, control):
 
 
 @bug("truth-102")
+@pytest.mark.timeout(2400)  # Each of its 8,500 bundles waits for the disk by itself.
 def test_a_busy_servers_standby_does_not_revive_what_was_withheld_long_ago(net, control):
     assert not repeat_a_withheld_order(net, 4_000, 3_000 if control else 4_500)
 

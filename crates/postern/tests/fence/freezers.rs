@@ -2,7 +2,7 @@
 
 use std::process::Command;
 use std::thread::sleep;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use postern_admin::Action;
 use postern_cluster::{Node, toml};
@@ -75,7 +75,7 @@ fn nor_in_one_that_may_not_filter_packets() {
 fn nothing_outlives_its_bundle() {
     require(Freezer::CgroupV1);
     let scene = Scene::empty(1, |_| {});
-    let expiry = UNIX_EPOCH + Duration::from_millis(scene.queue_orders(Duration::from_secs(20)).0);
+    let expiry = scene.queue_expiring_orders();
     let sleep_until = |time: SystemTime| sleep(time.duration_since(SystemTime::now()).expect("too late"));
     let north = scene.cluster.relay("north", 0).unwrap();
     let gang = scene.gang(0, std::slice::from_ref(&north));

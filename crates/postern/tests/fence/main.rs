@@ -12,7 +12,7 @@ mod thief;
 mod workers;
 
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime};
 
 use postern_admin::Action;
 use postern_cluster::{Node, ZONES};
@@ -121,7 +121,7 @@ fn a_relay_that_loses_the_authority_fences_itself_and_is_not_killed() {
 #[test]
 fn waiting_bytes_do_not_outlive_their_bundle_even_in_a_frozen_relay() {
     let scene = Scene::empty(1, |_| {});
-    let expiry = UNIX_EPOCH + Duration::from_millis(scene.queue_orders(Duration::from_secs(20)).0);
+    let expiry = scene.queue_expiring_orders();
     let sleep_until = |time: SystemTime| sleep(time.duration_since(SystemTime::now()).expect("too late"));
     let [north, south, _] = relays(&scene);
     let (before, gang) = (start_time(&south), scene.gang(0, &[north.clone(), south.clone()]));

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use postern_admin::{
     Action, AddDevices, AddGrants, ChangeMembers, CommitState, DeviceRow, DevicesAdded, GrantRow,
@@ -28,6 +28,8 @@ pub(crate) struct Scene {
     pub(crate) cluster: Cluster,
     pub(crate) recipients: Vec<String>,
     dir: TempDir,
+    /// How long the phones took to join, which tells how slow the host is.
+    joining_time: Duration,
 }
 
 /// One stolen phone for each transport and pace, each connected to some relays.
@@ -58,7 +60,8 @@ impl Scene {
         let dir = TempDir::new().unwrap();
         let plan = Plan { wss: true, ..Plan::new(env!("CARGO_BIN_EXE_postern")) };
         let cluster = Cluster::create(&dir.path().join("cluster"), &plan);
-        let scene = Self { cluster: cluster.unwrap(), recipients: Vec::new(), dir };
+        let scene =
+            Self { cluster: cluster.unwrap(), recipients: Vec::new(), dir, joining_time: Duration::ZERO };
         prepare(&scene.cluster);
         scene.cluster.start_all().unwrap();
 
@@ -81,10 +84,11 @@ impl Scene {
             .chain(stolen.iter().map(|to| grant("c", to)))
             .collect();
         admin.ask::<GrantsAdded>(Request::AddGrants(AddGrants { rows, ..Default::default() })).unwrap();
+        let began = Instant::now();
         for device in added.invites {
             Client::join(&scene.home(&device.name), &device.invite, &Options::default(), PATIENCE).unwrap();
         }
-        Self { recipients, ..scene }
+        Self { recipients, joining_time: began.elapsed(), ..scene }
     }
 
     pub(crate) fn home(&self, name: &str) -> PathBuf {
@@ -93,6 +97,12 @@ impl Scene {
 
     pub(crate) fn open(&self, name: &str) -> Client {
         Client::open(&self.home(name), &Options::default()).unwrap()
+    }
+
+    /// Orders that last long enough for a gang to gather, and then for some seconds. Returns when the first expires.
+    pub(crate) fn queue_expiring_orders(&self) -> SystemTime {
+        let valid_for = Duration::from_secs(15) + 3 * self.joining_time;
+        UNIX_EPOCH + Duration::from_millis(self.queue_orders(valid_for).0)
     }
 
     /// Returns when the first of them expires.
