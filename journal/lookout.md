@@ -35,5 +35,5 @@ A phone has no lookout in its first half minute, on a byte budget, in a browser,
 
 ## Review
 
-Lookouts can fill a relay's open files, which is [phone-1240](bugs/phone-1240-lookouts-shut-phones-out.md).
+Lookouts could fill a relay's open files, which was [phone-1240](bugs/phone-1240-lookouts-shut-phones-out.md).
 By reading, the rest held: a revoked or suspended phone gets no alarm, nor does any phone from a stale relay, and an alarm causes nothing but a ping.

@@ -1,6 +1,6 @@
 //! A node's port, and the limits on who gets in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -43,6 +43,8 @@ pub(crate) struct Listener {
     /// When each caller that has yet to finish its handshake was accepted, but for those that wait at the door.
     /// Ids rise, so the oldest is first.
     pub(crate) handshakes: BTreeMap<LinkId, BootTime>,
+    /// The links that any other caller may take the place of.
+    pub(crate) tolerated: BTreeSet<LinkId>,
     links_max: usize,
     warn_at: BootTime,
 }
@@ -75,6 +77,7 @@ impl Listener {
             services: services.into(),
             door: Door::default(),
             handshakes: BTreeMap::new(),
+            tolerated: BTreeSet::new(),
             links_max: links_max.try_into().unwrap_or(usize::MAX),
             warn_at: BootTime::default(),
         })
@@ -82,7 +85,8 @@ impl Listener {
 
     /// If not, a client is turned away at once. In the kernel's queue it would keep peers waiting behind it.
     pub(crate) fn admits_client(&mut self, trusted_links: usize) -> bool {
-        let has_room = trusted_links < self.links_max - LINKS_RESERVED.min(self.links_max / 4);
+        let has_room = trusted_links.saturating_sub(self.tolerated.len())
+            < self.links_max - LINKS_RESERVED.min(self.links_max / 4);
         if !has_room && BootTime::now() >= self.warn_at {
             self.warn_at = BootTime::now() + WARNING_INTERVAL;
             tracing::warn!(links = trusted_links, "turning callers away; raise the limit on open files");
@@ -90,7 +94,14 @@ impl Listener {
         has_room
     }
 
-    /// Only a stranger ever makes way.
+    /// Close to the limit, each new one would only push another out.
+    pub(crate) fn tolerate(&mut self, link: LinkId, links: usize) -> bool {
+        let has_place = links <= self.links_max - self.links_max / 8;
+        self.tolerated.extend(has_place.then_some(link));
+        has_place
+    }
+
+    /// Only a stranger or a tolerated link ever makes way.
     pub(crate) fn room(
         &self,
         links: usize,
@@ -101,8 +112,8 @@ impl Listener {
         let oldest = if self.handshakes.len() >= HANDSHAKES_MAX {
             self.handshakes.first_key_value().map(|(link, since)| (*link, *since))
         } else if links >= self.links_max {
-            if let Some(waiting) = self.door.first_to_go() {
-                return Room::InPlaceOf(waiting);
+            if let Some(link) = self.tolerated.first().copied().or_else(|| self.door.first_to_go()) {
+                return Room::InPlaceOf(link);
             }
             strangers.oldest()
         } else {
@@ -139,10 +150,24 @@ mod tests {
     use super::*;
     use crate::Identity;
 
+    fn listener() -> Listener {
+        let tls = Identity::new(&SigningKey::from_seed([1; 32])).server(&[Service::Device]);
+        Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), tls, &[Service::Device]).unwrap()
+    }
+
+    #[test]
+    fn tolerated_links_keep_no_client_out() {
+        let mut listener = Listener { links_max: 80, ..listener() };
+        let tolerated = (1..=80).filter(|&links| listener.tolerate(LinkId(links), links as usize)).count();
+        assert_eq!(tolerated, 70);
+        assert!(listener.admits_client(80));
+        let room = listener.room(80, &Strangers::default(), BootTime::default(), |_| false);
+        assert!(matches!(room, Room::InPlaceOf(LinkId(1))));
+    }
+
     #[test]
     fn a_silent_caller_makes_way_long_before_one_that_is_in_its_handshake() {
-        let tls = Identity::new(&SigningKey::from_seed([1; 32])).server(&[Service::Device]);
-        let mut listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), tls, &[Service::Device]).unwrap();
+        let mut listener = listener();
         listener
             .handshakes
             .extend((0..HANDSHAKES_MAX as u64).map(|link| (LinkId(link), BootTime::default())));

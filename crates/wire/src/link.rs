@@ -154,6 +154,12 @@ pub trait Network {
     /// shares one budget with all others, has a device's frame limit, and is dropped after `HANDSHAKE_TIME_MAX`.
     fn trust(&mut self, link: LinkId);
 
+    /// Trusts a caller only for as long as no other needs its place. Returns `false` if there is none to spare.
+    fn tolerate(&mut self, link: LinkId) -> bool {
+        self.trust(link);
+        true
+    }
+
     /// Joins an accepted [`Service::Detour`] to a new connection to `address`. Bytes then pass both ways, and no more
     /// frames are handed up. When either ends, so does the other, and [`Node::closed`] follows.
     fn carry(&mut self, link: LinkId, _address: &str) {

@@ -22,7 +22,7 @@ def is_served(phone):
 
 
 @pytest.mark.heavy
-@pytest.mark.open_bug("phone-1240")
+@pytest.mark.bug("phone-1240")
 def test_phones_get_in_beside_lookouts(deploy, control):
     """Control: the phones ping too rarely to want a lookout."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

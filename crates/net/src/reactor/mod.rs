@@ -485,6 +485,7 @@ impl Reactor {
         if let Some(listener) = &mut self.listener {
             listener.handshakes.remove(&id);
             listener.door.remove(id);
+            listener.tolerated.remove(&id);
         }
         let link = self.links.remove(&id)?;
         self.unfinished_bytes -= link.unfinished_bytes;

@@ -184,6 +184,15 @@ impl Network for Reactor {
         }
     }
 
+    fn tolerate(&mut self, id: LinkId) -> bool {
+        let is_open = self.links.contains_key(&id);
+        let has_place = is_open && self.listener.as_mut().is_none_or(|it| it.tolerate(id, self.links.len()));
+        if has_place {
+            self.trust(id);
+        }
+        has_place
+    }
+
     fn carry(&mut self, link: LinkId, address: &str) {
         self.join_to_node(link, address);
     }

@@ -60,8 +60,11 @@ impl Delivering<'_> {
         if let Some(earlier) = self.sessions.lookouts.all.get(&device) {
             self.reset(net, earlier.link);
         }
+        if !net.tolerate(link) {
+            self.reset(net, link);
+            return Ok(());
+        }
         self.sessions.remove(link);
-        net.trust(link);
         let now = self.view.now;
         self.sessions.lookouts.all.insert(device, Lookout { link, watched, heard_at: now, alarm_from: now });
         self.sessions.lookouts.links.insert(link, device);

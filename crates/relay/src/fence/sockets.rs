@@ -89,6 +89,10 @@ impl<'a> Sockets<'a> {
         self.0.trust(link);
     }
 
+    pub(crate) fn tolerate(&mut self, link: LinkId) -> bool {
+        self.0.tolerate(link)
+    }
+
     pub(crate) fn pause(&mut self, link: LinkId) {
         self.0.pause(link);
     }
