@@ -3,4 +3,6 @@
 Found by reading, and not reproduced. A new leader takes commands before its `SkipNumbers` is applied ([elections](../elections.md)).
 `await_grants` counts its rows as the difference of two directory numbers, so a skip in between passes for millions of rows. `Call::spread` then waits up to hours for the slowest relay in reach, in place of about a second. Its answer is still right.
 
-The proposed fix is to count from `first_number.max(numbers().last_skip())`.
+**Fixed:** it counts only the numbers that were given.
+
+**Test.** `numbers::tests::skipped_numbers_do_not_count_as_given`

@@ -35,6 +35,12 @@ impl Numbers {
         self.skipped.back().map_or(0, |(_, to)| *to)
     }
 
+    /// For a number that was once the latest.
+    pub(crate) fn count_given_after(&self, number: u64) -> u64 {
+        let later_skips = self.skipped.iter().filter(|(from, _)| *from >= number);
+        self.latest - number - later_skips.map(|(from, to)| to - from).sum::<u64>()
+    }
+
     pub(super) fn draw(&mut self) -> u64 {
         self.latest += 1;
         self.latest
@@ -48,5 +54,20 @@ impl Numbers {
             self.skipped.push_back((self.latest, number));
             self.latest = number;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_numbers_do_not_count_as_given() {
+        let mut numbers = Numbers::default();
+        let first = numbers.draw();
+        numbers.skip_to(1_000_000);
+        let second = numbers.draw();
+        numbers.draw();
+        assert_eq!([0, first, 1_000_000, second].map(|it| numbers.count_given_after(it)), [3, 2, 2, 1]);
     }
 }

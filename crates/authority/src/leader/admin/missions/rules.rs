@@ -99,7 +99,7 @@ pub(crate) fn await_grants(
             live.map(|grant| directory.devices()[grant.recipient].partition).collect()
         };
         let open = call.turn.now + call.wait_for_senders(last_reopened(call));
-        let rows = (directory.number() - first_number) as usize;
+        let rows = directory.numbers().count_given_after(first_number) as usize;
         call.spread(partitions, rows, move |_| when(move |call| call.has_reached(open), then))
     })
 }
