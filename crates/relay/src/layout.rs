@@ -22,6 +22,13 @@ pub(crate) struct Custodian {
     pub(crate) follows: u64,
 }
 
+impl Custodian {
+    /// It may lack all that came before it, such as receipts and wake tokens. An heir does so for up to a minute.
+    pub(crate) fn is_newcomer(&self) -> bool {
+        self.follows > 0
+    }
+}
+
 /// A span of epochs in which one custodian's copies do not count.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Vacancy {

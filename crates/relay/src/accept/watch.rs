@@ -1,5 +1,7 @@
 //! Takes a sender's request for receipts to the relays that may have them.
 
+use std::time::Duration;
+
 use postern_wire::limits::FETCHED_FILES_MAX;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::{DeviceId, GrantId, Hash, RelayId, WireError, pb};
@@ -52,7 +54,10 @@ impl Accepting<'_> {
         let (mut files, mut checked_pieces) = (Vec::new(), 0);
         for (bytes, after) in grants.into_iter().zip(after.into_iter().chain(std::iter::repeat(0))) {
             let grant = GrantId::parse(&bytes)?;
-            let Ok(nearest) = self.way_to(net, route, sender, grant) else { continue };
+            let Ok(mut nearest) = self.way_to(net, route, sender, grant) else { continue };
+            if !everywhere && route.via.is_none() {
+                nearest = self.way_past_newcomer(net, grant, nearest).or(nearest);
+            }
             match nearest {
                 None if is_survey && seeks_orphans => self.tell_of_awaited_files(route, grant, later),
                 None if is_survey => digest ^= self.digest_of(grant),
@@ -104,6 +109,25 @@ impl Accepting<'_> {
             self.answer_watch(route, pb::Watched { request, answers, cuts, digest, files });
         }
         Ok(())
+    }
+
+    /// A custodian that has the edge's earlier receipts, if the `nearest` may lack them and another is in reach.
+    fn way_past_newcomer(
+        &mut self,
+        net: &mut Sockets,
+        grant: GrantId,
+        nearest: Option<RelayId>,
+    ) -> Option<RelayId> {
+        let (view, partition) = (self.view, self.custody.directory().edge(grant)?.partition);
+        let is_newcomer = |relay| view.layout.custodian(partition, relay).is_some_and(|it| it.is_newcomer());
+        let may_lack = match nearest {
+            Some(relay) => is_newcomer(relay),
+            None => is_newcomer(view.own) && !self.replicas.get(partition)?.is_whole(),
+        };
+        let others = if may_lack { self.custodians_in_reach(net, grant) } else { Vec::new() };
+        let settled =
+            others.into_iter().filter(|relay| view.counts(partition, *relay) && !is_newcomer(*relay));
+        settled.min_by_key(|relay| self.peers.lag(*relay).unwrap_or(Duration::MAX))
     }
 
     /// With how many pieces are stored before the file's first hole. `None` if a hole would show no loss.

@@ -1,6 +1,6 @@
 //! Decides when to tell a sleeping phone that mail waits. The process makes the call, and says how it went.
 //!
-//! Every custodian sees each bundle. They call in the order of the placement, and the first whose call goes
+//! Every custodian sees each bundle. They call in the order of the placement, newcomers last, and the first whose call goes
 //! through tells the others. So a burst draws one call, and a custodian that cannot call is made up for. One that
 //! has more calls to make than fit into its shift says so, and the others wait for as long as its calls go through.
 //!
@@ -128,7 +128,10 @@ impl Sleeper {
         let retry_at =
             self.setback.as_ref().map(|setback| wakes.endpoint.retry_at(setback)).unwrap_or_default();
         let first = self.mail_since?.max(self.not_before).max(retry_at) + SETTLE;
-        let ahead = view.layout.custodians(self.partition).iter().take_while(|it| it.relay != view.own);
+        let custodians = view.layout.custodians(self.partition).iter();
+        let newcomers = custodians.clone().filter(|it| it.is_newcomer());
+        let ahead =
+            custodians.filter(|it| !it.is_newcomer()).chain(newcomers).take_while(|it| it.relay != view.own);
         let ahead = ahead.map(|it| it.relay).filter(|relay| peers.is_healthy(*relay, view.now));
         let behind_at = |relay| wakes.peers_behind_at.get(&relay).copied().unwrap_or_default();
         Some(ahead.fold(first, |begins, relay| begins.max(behind_at(relay)) + SHIFT))

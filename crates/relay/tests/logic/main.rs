@@ -20,6 +20,7 @@ mod forwarding;
 mod frame_sizes;
 mod full_disks;
 mod gaps;
+mod heirs;
 mod hubs;
 mod large;
 mod late_disks;

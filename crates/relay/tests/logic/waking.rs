@@ -30,7 +30,7 @@ fn send(rig: &mut Rig, relay: usize, seq: u64) {
 }
 
 /// The relays that call in that time. Only the calls of those that `reach` the endpoint go through.
-fn callers(rig: &mut Rig, seconds: u64, reach: &[usize]) -> Vec<usize> {
+pub(crate) fn callers(rig: &mut Rig, seconds: u64, reach: &[usize]) -> Vec<usize> {
     let mut callers = Vec::new();
     for _ in 0..seconds * 10 {
         rig.run(10);

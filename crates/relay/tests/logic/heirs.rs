@@ -1,0 +1,54 @@
+//! Relay 0 is an heir that rests, and so lacks all that came before it.
+
+use postern_store::{Config, MemoryDisk};
+use postern_wire::pb::from_device::Kind as FromDevice;
+use postern_wire::pb::to_device::Kind as ToDevice;
+use postern_wire::{GrantId, pb};
+
+use crate::authority::{RECIPIENTS, SENDER};
+use crate::rig::{NEXT_DAY, Rig, START, acknowledge, envelope, place};
+use crate::waking::callers;
+
+const EDGE: u8 = RECIPIENTS[0];
+
+fn send(rig: &mut Rig, seq: u64) {
+    let sender = rig.connect(1, SENDER);
+    rig.submit(sender, &[envelope(EDGE, place(seq), b"orders", NEXT_DAY)], b"orders");
+    rig.run(20);
+    rig.hang_up(sender);
+}
+
+/// The phone has left a token and signed for a bundle before.
+fn with_heir() -> Rig {
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+    rig.authority.has_dropped_first = true;
+    rig.run(100);
+    send(&mut rig, 1);
+    let phone = rig.connect(1, EDGE);
+    rig.send(phone, FromDevice::WakeToken("token".into()));
+    rig.send(phone, acknowledge(EDGE, place(1)));
+    rig.run(20);
+    rig.hang_up(phone);
+    let from = START.0;
+    rig.authority.vacancy = Some(pb::Vacancy { zone: 0, from, paired: from + 1, until: Some(from + 2) });
+    (rig.authority.has_dropped_first, rig.authority.first_is_heir) = (false, true);
+    rig.run(500);
+    assert!(!rig.is_whole(0));
+    rig
+}
+
+#[test]
+fn a_sender_that_asks_an_heir_hears_of_earlier_deliveries() {
+    let mut rig = with_heir();
+    let (sender, grants) = (rig.connect(0, SENDER), vec![GrantId([EDGE; 16]).to_bytes()]);
+    rig.send(sender, FromDevice::Watch(pb::Watch { grants, request: 1, ..Default::default() }));
+    rig.run(50);
+    assert!(rig.told(sender).iter().any(|it| matches!(it, ToDevice::Receipts(_))));
+}
+
+#[test]
+fn nobody_waits_for_an_heir_to_wake_a_phone() {
+    let mut rig = with_heir();
+    send(&mut rig, 2);
+    assert_eq!(callers(&mut rig, 2, &[1]), [1]);
+}
