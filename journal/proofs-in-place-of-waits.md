@@ -104,8 +104,7 @@ A wait for a needed relay counts from its first lease.
 On real processes, `bench/one-triple cut_authority` had a longest reconnect of 2.7 s and a p99 of 1.1 s, for 75 s before. That was one run of an unoptimized build with words and covers, and its history passed.
 Those 2.7 s include the old disk's start: the longest accept, which needed that relay too, took 2.4 s.
 
-**Not done.** A relay still reports a silent peer only with its next report, up to a second later, so the time in which a second fault forces a wait is still 2 to 3 s.
-What covers and heirs cost in CPU with thousands of partitions has not been measured.
+**Not done.** What covers and heirs cost in CPU with thousands of partitions has not been measured.
 
 ## Review
 
@@ -117,6 +116,6 @@ The model has only bundles, but a resting heir also lacks the old receipts and t
 | option | |
 | --- | --- |
 | The heir fetches everything but bundles at once | Not built. It would check every receipt's signature at second 10 of each slow reboot |
-| **A request for receipts goes to another custodian, and an heir calls last** | Tried in logic tests, and not merged yet. Every relay reads from the placement who is an heir. Beside a relay of 0.6.0, which keeps the old order, a phone may be woken twice |
+| **A request for receipts goes to another custodian, and an heir calls last** | Chosen, for every newcomer. Every relay reads from the placement who is one. Beside a relay of 0.6.0, which keeps the old order, a phone may be woken twice |
 
 While any of its copies rests, a relay writes no milestone. If it reboots then, and a second custodian is dead, its last minute of mail waits until that one is given up. That costs only time, and is left as it is.

@@ -196,7 +196,8 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1220 | **open** | [a slow relay never serves a phone that returns slowly (open)](custody-1220-a-slowly-returning-phone-is-never-served.md) |  |
 | custody-1221 | **open** | [a drain loses its place when its phone's other link is sent on (open)](custody-1221-a-drain-loses-its-place.md) |  |
 | custody-1230 | closed | [the spread first placement puts the incident's faults on common mailboxes](custody-1230-spread-placement-forces-waits.md) |  |
-| custody-1231 | **open** | [a resting heir is asked for old receipts, and holds up wake calls (open)](custody-1231-resting-heir-is-relied-on.md) |  |
+| custody-1231 | closed | [a resting heir was asked for old receipts, and held up wake calls](custody-1231-resting-heir-is-relied-on.md) | `heirs::a_sender_that_asks_an_heir_hears_of_earlier_deliveries`, `heirs::nobody_waits_for_an_heir_to_wake_a_phone` |
+| custody-1340 | closed | [five needless waits that one seed of each course had hidden](custody-1340-waits-that-one-seed-hid.md) | `incident::no_course_of_faults_that_forces_no_wait_costs_a_phone_over_a_moment` |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |
@@ -593,7 +594,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-922 | closed | [disk that tells no size](phone-922-disk-that-tells-no-size.md) | [test_disk_that_tells_no_size_is_called_full](../../regressions/tests/devices/test_disk_that_tells_no_size_is_called_full.py) |
 | phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
 | phone-1202 | **open** | [expired bundles behind a valid one each send a header](phone-1202-expired-behind-a-valid-bundle.md) |  |
-| phone-1240 | **open** | [lookouts take a relay's last open files, and phones are turned away](phone-1240-lookouts-shut-phones-out.md) | [test_lookouts_make_way_for_phones](../../regressions/tests/relays/test_lookouts_make_way_for_phones.py) |
+| phone-1240 | closed | [lookouts take a relay's last open files, and phones are turned away](phone-1240-lookouts-shut-phones-out.md) | [test_lookouts_make_way_for_phones](../../regressions/tests/relays/test_lookouts_make_way_for_phones.py) |
 | phone-1252 | **open** | [no room is held for records that a merge carries (open)](phone-1252-no-room-held-for-carried-records.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
@@ -741,7 +742,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-999 | **open** | [a new edge to a leaver whose leaving is held up is open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) |  |
 | restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-1062 | **open** | [a revocation during an election beside a slow disk stops deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) |  |
-| restore-1241 | **open** | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) |  |
+| restore-1241 | closed | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) | `numbers::tests::skipped_numbers_do_not_count_as_given` |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |

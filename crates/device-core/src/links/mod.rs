@@ -175,7 +175,7 @@ impl Links {
                 }
                 self.dismissal =
                     if is_serving || self.serving.is_none() { Some(reason) } else { self.dismissal };
-                self.end(parts, id, Fault::Failed);
+                self.end(parts, id, if reason == Reason::Starting { Fault::NotUp } else { Fault::Failed });
             }
             Input::Frame(Frame::Recovered(pb::Recovered { key, ago_ms }), _) if link.serving => {
                 let since = BootTime(at.0.saturating_sub(Duration::from_millis(ago_ms.into())));

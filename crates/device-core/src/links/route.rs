@@ -16,8 +16,12 @@ const HINTS_MAX: usize = 8;
 const CUSTODIANS_MAX: usize = 6;
 const FAILED_MIN: Duration = Duration::from_millis(100);
 const FAILED_MAX: Duration = Duration::from_secs(2);
-/// After this many failures in a row the device is out of coverage, and saves its battery.
+/// While all custodians restart, nobody can say when one is back. So each is tried this often at first.
+const NOT_UP_MAX: Duration = Duration::from_millis(500);
+const RESTART_TIME: Duration = Duration::from_secs(20);
+/// After this many failures in a row, over this long, the device is out of coverage, and saves its battery.
 const OUT_OF_COVERAGE_STRIKES: u32 = 40;
+const OUT_OF_COVERAGE_AFTER: Duration = Duration::from_secs(50);
 const UNHELPFUL_MIN: Duration = Duration::from_secs(1);
 const UNHELPFUL_MAX: Duration = Duration::from_secs(12);
 const INTERCEPTED_MIN: Duration = Duration::from_secs(2);
@@ -68,6 +72,8 @@ pub(super) enum Choice {
 pub(super) enum Fault {
     /// The link broke, or could not be made.
     Failed,
+    /// A custodian does not run, or is starting.
+    NotUp,
     /// The relay answered, and could not help.
     Unhelpful,
     /// Something else answered in the relay's place, such as a captive portal.
@@ -76,6 +82,7 @@ pub(super) enum Fault {
 
 #[derive(Default)]
 struct Penalty {
+    first_at: BootTime,
     given_at: BootTime,
     until: BootTime,
     strikes: u32,
@@ -173,12 +180,17 @@ impl Router {
     }
 
     pub(super) fn penalize(&mut self, tx: &mut Transaction, address: &str, fault: Fault) {
-        let Penalty { given_at, until, strikes } = self.penalties.entry(address.into()).or_default();
+        let Penalty { first_at, given_at, until, strikes } = self
+            .penalties
+            .entry(address.into())
+            .or_insert(Penalty { first_at: tx.now, ..Penalty::default() });
+        let is_in_coverage = *strikes < OUT_OF_COVERAGE_STRIKES || tx.now - *first_at < OUT_OF_COVERAGE_AFTER;
         let (min, max) = match fault {
-            Fault::Failed if *strikes < OUT_OF_COVERAGE_STRIKES => (FAILED_MIN, FAILED_MAX),
+            Fault::NotUp if tx.now - *first_at < RESTART_TIME => (FAILED_MIN, NOT_UP_MAX),
+            Fault::Failed | Fault::NotUp if is_in_coverage => (FAILED_MIN, FAILED_MAX),
             // It may have lacked only a peer's link, which a restart brings back within moments.
             Fault::Unhelpful if *strikes == 0 && address != FALLBACKS => (FAILED_MIN, FAILED_MAX),
-            Fault::Failed | Fault::Unhelpful => (UNHELPFUL_MIN, UNHELPFUL_MAX),
+            Fault::Failed | Fault::NotUp | Fault::Unhelpful => (UNHELPFUL_MIN, UNHELPFUL_MAX),
             Fault::Intercepted => (INTERCEPTED_MIN, INTERCEPTED_MAX),
         };
         (*given_at, *until) = (tx.now, tx.now + backoff(&mut tx.entropy, min, max, *strikes));

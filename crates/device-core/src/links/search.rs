@@ -77,6 +77,12 @@ impl Dial {
         self.link().is_some_and(|link| link.uplink.is_answered())
     }
 
+    /// Only a custodian's start is worth watching for.
+    fn penalize(&self, router: &mut Router, tx: &mut Transaction, fault: Fault) {
+        let is_in_vain = matches!(fault, Fault::NotUp) && !self.target.is_custodian;
+        router.penalize(tx, &self.target.address, if is_in_vain { Fault::Failed } else { fault });
+    }
+
     fn is_unanswered_call(&self) -> bool {
         self.way == Way::Noise && self.link().is_some_and(|link| link.peer.is_none())
     }
@@ -162,7 +168,7 @@ impl Search {
         for loser in self.dials.extract_if(.., |dial| !dial.is_answered()) {
             let was_late = loser.link().is_some() || matches!(loser.stage, Stage::Connecting);
             if was_late && loser.dialled_at < dialled_at && !loser.has_lapsed {
-                self.router.penalize(tx, &loser.target.address, Fault::Failed);
+                loser.penalize(&mut self.router, tx, loser.link().map_or(Fault::NotUp, |_| Fault::Failed));
             }
             self.ended.push(loser.id);
         }
@@ -219,7 +225,8 @@ impl Search {
                 if dial.way != Way::Noise || dial.target.is_successor {
                     self.router.note_failure(&dial.target, was_refused);
                 }
-                self.router.penalize(tx, &dial.target.address, fault);
+                let is_refused = matches!(fault, Fault::Failed) && !dial.is_answered();
+                dial.penalize(&mut self.router, tx, if is_refused { Fault::NotUp } else { fault });
             }
             self.ended.push(id);
         }

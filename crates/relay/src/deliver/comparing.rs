@@ -12,7 +12,7 @@ use crate::coverage::{Coverage, Heard};
 use crate::effect::{Effect, MailboxCheck};
 use crate::lacks::Lacks;
 
-/// How long a lone survivor waits for its next lease before it tells the device of a delay.
+/// How long a lone survivor waits for its next lease before it tells devices of a delay.
 const LEASE_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub(super) struct Round {
@@ -125,7 +125,9 @@ impl Delivering<'_> {
                     tracing::debug!("a survivor answers alone");
                 }
             } else {
-                has_hope = self.view.now - round.began < LEASE_PATIENCE;
+                self.sessions.lease_awaited_since.take_if(|since| self.view.has_lease_asked_after(*since));
+                let since = *self.sessions.lease_awaited_since.get_or_insert(round.began);
+                has_hope = self.view.now - since.min(round.began) < LEASE_PATIENCE;
                 self.effects.push_back(Effect::LeaseAwaited(round.began));
             }
         }

@@ -97,6 +97,8 @@ pub(crate) struct Sessions {
     receipt_copies: BTreeMap<(RelayId, bool), Vec<pb::Acknowledgement>>,
     seconding: Seconding,
     rounds: u64,
+    /// When the first round began that waits for a lone survivor's next lease.
+    lease_awaited_since: Option<postern_wire::BootTime>,
     forgetful: Forgetful,
     stranded: Stranded,
     /// Handshakes that are not counted against strangers.

@@ -31,11 +31,13 @@ pub(super) struct Need {
     pub(super) heard_at: Time,
     /// When the bundle was queued that waits for a clearance, if one does.
     pub(super) waiting: Option<Time>,
+    /// It is at a lone survivor, where a clearance takes as long as the lease that it waits for first.
+    pub(super) is_foreseen: bool,
 }
 
 pub(super) struct Ask {
     pub(super) clearance: pb::Clearance,
-    /// The other custodians have had their chance, and a bundle waits.
+    /// The other custodians have had their chance, and a bundle waits or soon may.
     pub(super) is_overdue: bool,
 }
 
@@ -84,8 +86,9 @@ impl Clearing {
             self.held_up.push(device);
         }
         let is_new = least > cleared.asked || need.heard_at + SPAN >= cleared.asked + RENEW_AFTER;
-        let is_overdue =
-            least > cleared.granted() && cleared.asked > cleared.granted() && now >= cleared.retry_at;
+        let is_overdue = (least > cleared.granted() || need.is_foreseen)
+            && cleared.asked > cleared.granted()
+            && now >= cleared.retry_at;
         if !is_new && !is_overdue {
             return None;
         }

@@ -39,8 +39,12 @@ impl Recording<'_> {
     ) -> Option<()> {
         let silence = (self.view.now - heard_at).as_millis() as u64;
         let heard_at = Time(self.view.gate.open(self.view.now).ok()?.early.0.saturating_sub(silence));
-        let need = Need { tenure: super::tenure(self.view, partition)?, heard_at, waiting };
+        let (view, peers) = (self.view, &*self.peers);
+        let is_alone = || !view.co_custodians(partition).any(|it| peers.is_healthy(it, view.now));
+        let is_foreseen = self.replicas.is_paired(view, partition) && is_alone();
+        let need = Need { tenure: super::tenure(self.view, partition)?, heard_at, waiting, is_foreseen };
         let Ask { clearance, is_overdue } = self.evidence.clearing.next(self.view.now, device, need)?;
+        let needs_authority = is_overdue || is_foreseen || waiting.is_some() && is_alone();
         let revocation = self.view.gate.revocations.number();
         let clear =
             pb::Clear { device: device.to_bytes(), partition, clearance: Some(clearance), revocation };
@@ -50,9 +54,7 @@ impl Recording<'_> {
         for co_custodian in self.view.co_custodians(partition).filter(|it| self.view.counts(partition, *it)) {
             self.peers.tell(net, co_custodian, ToPeer::Clear(clear.clone()));
         }
-        let is_alone =
-            || !self.view.co_custodians(partition).any(|it| self.peers.is_healthy(it, self.view.now));
-        if is_overdue || waiting.is_some() && is_alone() {
+        if needs_authority {
             self.effects.push_back(Effect::tell_authority(ToAuthority::Clear(clear)));
         }
         Some(())

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use postern_wire::{Approach, BootTime, Entropy, IdMap, LinkId, PublicKey, RelayId, Service, pb};
+use postern_wire::{Approach, BootTime, Entropy, IdMap, IdSet, LinkId, PublicKey, RelayId, Service, pb};
 
 use super::peers::Peers;
 use crate::fence::Sockets;
@@ -56,6 +56,8 @@ pub(super) struct Spare {
     pub(super) way: Way,
     dialled_at: BootTime,
     is_open: bool,
+    /// It takes over from a lease link that works, too.
+    is_better: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ pub(super) struct Detours {
     /// When a spare was last dialled through a peer, and when the direct path is next tried.
     tried_at: BootTime,
     return_at: BootTime,
+    review_at: BootTime,
     /// The spares through each carrier since the last lease.
     tries: IdMap<RelayId, usize>,
     /// The node to which the lease link has last failed to open, unless one has opened since.
@@ -121,7 +124,7 @@ impl Detours {
     }
 
     pub(super) fn note_lease(&mut self, net: &mut Sockets, now: BootTime) {
-        self.end_spares(net, |spare| spare.way.carrier.is_some());
+        self.end_spares(net, |spare| !spare.is_better);
         self.tries.clear();
         if self.since.is_none() && now - self.returns.1 >= RETURN_INTERVAL_MAX {
             self.returns.0 = 0;
@@ -132,10 +135,10 @@ impl Detours {
         self.spares.extract_if(.., |spare| is_over(spare)).for_each(|spare| net.reset(spare.link.id()));
     }
 
-    /// A direct one takes over from any detour. One through a peer does only if the lease link `is_stuck`.
+    /// One that is no better than the lease link takes over only if that `is_stuck`.
     pub(super) fn take_open(&mut self, net: &mut Sockets, now: BootTime, is_stuck: bool) -> Option<Spare> {
         self.end_spares(net, |spare| now - spare.dialled_at >= SPARE_LIFE);
-        let takes_over = |spare: &Spare| spare.is_open && (is_stuck || spare.way.carrier.is_none());
+        let takes_over = |spare: &Spare| spare.is_open && (is_stuck || spare.is_better);
         self.spares.iter().position(takes_over).map(|index| self.spares.remove(index))
     }
 
@@ -148,7 +151,29 @@ impl Detours {
     ) {
         if view.now >= self.return_at {
             self.return_at = view.now + RETURN_INTERVAL;
-            self.dial(net, view, entropy, Way { node: node.clone(), carrier: None });
+            self.dial(net, view, entropy, Way { node: node.clone(), carrier: None }, true);
+        }
+    }
+
+    /// Looks for another carrier if the present one is `unfit`: its death is when a lease would be most pressing.
+    pub(super) fn shun_carriers(
+        &mut self,
+        net: &mut Sockets,
+        view: View,
+        entropy: &mut Entropy,
+        peers: &Peers,
+        present: &Way,
+        unfit: impl FnOnce() -> IdSet<RelayId>,
+    ) {
+        if view.now < self.review_at {
+            return;
+        }
+        self.review_at = view.now + SLOW_SPARE_INTERVAL;
+        let unfit = unfit();
+        if present.carrier.is_some_and(|carrier| unfit.contains(&carrier))
+            && let carrier @ Some(_) = self.next_carrier(view, entropy, peers, &unfit)
+        {
+            self.dial(net, view, entropy, Way { node: present.node.clone(), carrier }, true);
         }
     }
 
@@ -167,7 +192,7 @@ impl Detours {
             return;
         }
         self.tried_at = view.now;
-        let Some(carrier) = self.next_carrier(view, entropy, peers) else { return };
+        let Some(carrier) = self.next_carrier(view, entropy, peers, &IdSet::default()) else { return };
         *self.tries.entry(carrier).or_default() += 1;
         let nodes = &view.layout.authorities;
         let is_untried = |node: &&pb::Contact| self.spares.iter().all(|spare| spare.way.node != **node);
@@ -178,25 +203,37 @@ impl Detours {
             }
             _ => node,
         };
-        self.dial(net, view, entropy, Way { node: node.clone(), carrier: Some(carrier) });
+        self.dial(net, view, entropy, Way { node: node.clone(), carrier: Some(carrier) }, false);
     }
 
     /// A cut tends to hit a whole zone, so the zones take turns, and the relay's own comes last.
-    fn next_carrier(&self, view: View, entropy: &mut Entropy, peers: &Peers) -> Option<RelayId> {
+    fn next_carrier(
+        &self,
+        view: View,
+        entropy: &mut Entropy,
+        peers: &Peers,
+        unfit: &IdSet<RelayId>,
+    ) -> Option<RelayId> {
         let zone = |relay: &RelayId| view.layout.members.get(relay).map(|member| &member.zone);
         let tries_in = |wanted| {
             self.tries.iter().filter(|(it, _)| zone(it) == wanted).map(|(_, tries)| tries).sum::<usize>()
         };
         let others =
             view.layout.members.keys().filter(|relay| **relay != view.own && view.is_member(**relay));
-        others.copied().min_by_key(|relay| {
+        others.copied().filter(|relay| !unfit.contains(relay)).min_by_key(|relay| {
             let (tries, is_doubted) = (self.tries.get(relay), !peers.is_worth_trying(*relay, view.now));
             (tries, is_doubted, tries_in(zone(relay)), zone(relay) == zone(&view.own), entropy.number())
         })
     }
 
-    fn dial(&mut self, net: &mut Sockets, view: View, entropy: &mut Entropy, way: Way) {
+    fn dial(&mut self, net: &mut Sockets, view: View, entropy: &mut Entropy, way: Way, is_better: bool) {
         let link = way.dial(net, view, entropy, Service::Lease);
-        self.spares.extend(link.map(|link| Spare { link, way, dialled_at: view.now, is_open: false }));
+        self.spares.extend(link.map(|link| Spare {
+            link,
+            way,
+            dialled_at: view.now,
+            is_open: false,
+            is_better,
+        }));
     }
 }

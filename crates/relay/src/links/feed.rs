@@ -13,6 +13,8 @@ use crate::route::ServerLink;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// When a co-custodian falls silent or returns. Until the leader knows, a second fault forces a wait.
+const NEWS_INTERVAL: Duration = Duration::from_millis(250);
 /// The leader answers every report.
 const PATIENCE: Duration = Duration::from_secs(8);
 const BULK_BACKLOG_BYTES_MAX: usize = 64 << 10;
@@ -21,7 +23,8 @@ const BULK_BACKLOG_BYTES_MAX: usize = 64 << 10;
 pub(super) struct Feed {
     link: Option<ServerLink>,
     dial_at: BootTime,
-    report_at: BootTime,
+    /// When the last report was made, and how many co-custodians were in touch then.
+    reported: Option<(BootTime, usize)>,
     heard_at: BootTime,
     /// The leader's signing key when the link was dialled.
     signer: u32,
@@ -65,14 +68,15 @@ impl Uplink {
 }
 
 impl Following<'_> {
-    pub(crate) fn tick_feed(&mut self, net: &mut Sockets) {
+    pub(crate) fn tick_feed(&mut self, net: &mut Sockets, in_touch: usize) {
         if !self.uplink.has_feed() {
             return self.dial_feed(net);
         }
-        if self.view.now < self.uplink.feed.report_at {
+        let interval = |earlier| if earlier == in_touch { REPORT_INTERVAL } else { NEWS_INTERVAL };
+        if self.uplink.feed.reported.is_some_and(|(at, earlier)| self.view.now < at + interval(earlier)) {
             return;
         }
-        self.uplink.feed.report_at = self.view.now + REPORT_INTERVAL;
+        self.uplink.feed.reported = Some((self.view.now, in_touch));
         self.effects.push_back(Effect::ReportDue);
         // On a slow link one frame can take longer.
         let last_byte_at = self.uplink.feed.link.and_then(|link| net.heard_at(link.id())).unwrap_or_default();

@@ -39,6 +39,7 @@ const RECALL_BACKLOG_BYTES_MAX: usize = 1 << 20;
 const SLOW_ANSWERS_PASSED_MAX: u8 = 3;
 /// A lease is as old as its nonce. If the next were drawn only on its arrival, a log that takes 3.5 s would leave gaps.
 const REDRAW_AFTER: Duration = Duration::from_secs(1);
+const HURRIED_REDRAW_AFTER: Duration = Duration::from_millis(100);
 const WAITING_NONCES_MAX: usize = 8;
 const REDIAL_DELAY: Duration = Duration::from_millis(100);
 const REFUSED_DELAY: Duration = Duration::from_secs(1);
@@ -238,7 +239,7 @@ impl Following<'_> {
             _ => {}
         }
         self.confirm_feed(net);
-        let is_hurried = self.begins_to_hurry();
+        let is_hurried = self.begins_to_hurry(net);
         let is_news = |lease: &mut LeaseLink| lease.confirmed.replace(confirmation) != Some(confirmation);
         if self.uplink.lease.as_mut().is_some_and(is_news) || is_hurried {
             let Confirmation { applied, saved } = confirmation;
@@ -257,9 +258,17 @@ impl Following<'_> {
         }
     }
 
-    /// True once for each nonce that a device waits for. That takes two leases, and so up to a second of regular ones.
-    fn begins_to_hurry(&mut self) -> bool {
+    /// True once for each nonce that a device waits for. A waiting one that is too old for that device is replaced.
+    fn begins_to_hurry(&mut self, net: &mut Sockets) -> bool {
         self.uplink.awaited_after.take_if(|moment| self.view.has_lease_asked_after(*moment));
+        if let Some((link, moment)) = self.uplink.lease.as_ref().zip(self.uplink.awaited_after)
+            && link.nonces.len() < WAITING_NONCES_MAX
+            && let Some(drawn_at) = link.nonces.back().map(|last| last.renewal.drawn_at())
+            && drawn_at <= moment
+            && (!link.is_hurried || self.view.now - drawn_at >= HURRIED_REDRAW_AFTER)
+        {
+            self.ask_for_lease(net);
+        }
         let link = self.uplink.lease.as_mut().filter(|_| self.uplink.awaited_after.is_some());
         link.is_some_and(|link| !std::mem::replace(&mut link.is_hurried, true))
     }
@@ -402,6 +411,10 @@ impl Following<'_> {
             lease.as_ref().filter(|it| it.way.carrier.is_some() && it.frame_at.is_some())
         {
             detours.try_direct(net, view, self.entropy, &lease.way.node);
+            if lease.has_given_lease {
+                let survivors = || self.replicas.fellow_survivors(view);
+                detours.shun_carriers(net, view, self.entropy, peers, &lease.way, survivors);
+            }
         }
     }
 

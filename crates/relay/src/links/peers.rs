@@ -29,6 +29,8 @@ const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
 /// On top of three round trips: silence that makes others look for another way.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
+/// A suspect that has said nothing for this long is out of touch too, however late it was pinged.
+const SILENT_AFTER: Duration = Duration::from_millis(1_500);
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 /// How long new mail waits for a silent custodian, on the chance that one of the other two has an old disk.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
@@ -37,6 +39,7 @@ const ROUND_TRIP_GUESS: Duration = Duration::from_millis(150);
 const ROUND_TRIP_GUESS_IN_ZONE: Duration = Duration::from_millis(10);
 /// A round trip that exceeds the one before by this much is measured again at once.
 const SURPRISE: Duration = Duration::from_millis(50);
+const CONNECT_REPEATED_AFTER: Duration = Duration::from_secs(1);
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(50);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Beyond this, copies are skipped and left to a later merge.
@@ -386,7 +389,10 @@ impl Peers {
     /// The authority leaves a custodian's copies uncounted on this word. That moves nothing, so it is given sooner.
     pub(crate) fn co_custodians_in_touch(&self, now: BootTime) -> impl Iterator<Item = RelayId> {
         let co_custodians = self.all.iter().filter(|(_, peer)| peer.is_co_custodian).map(|(relay, _)| *relay);
-        co_custodians.filter(move |relay| self.answers_within(*relay, now, OUT_OF_TOUCH_AFTER))
+        co_custodians.filter(move |relay| {
+            let is_silent = self.outbound(*relay).is_some_and(|link| now - link.heard_at >= SILENT_AFTER);
+            self.answers_within(*relay, now, if is_silent { SUSPECT_AFTER } else { OUT_OF_TOUCH_AFTER })
+        })
     }
 
     /// Whether it has failed to answer. A link that is merely new has not.
@@ -488,6 +494,15 @@ impl Peers {
         net.trust(link.id());
         net.excuse(link.id(), 1);
         self.inbound.insert(link.id(), Inbound { caller: Caller { link, relay }, oldest_signer: 1 });
+        // It is back, and TCP would repeat an earlier connect to it only after seconds.
+        let is_outdated = |own: &Outbound| {
+            !own.is_ready
+                && view.now - own.pinged_at >= CONNECT_REPEATED_AFTER
+                && net.heard_at(own.socket.id()).is_none()
+        };
+        if self.outbound(relay).is_some_and(is_outdated) {
+            self.hang_up(net, view.now, relay, effects);
+        }
         if let Some(peer) = self.all.get_mut(&relay) {
             peer.dial_at = view.now;
             self.reach(net, view, relay);

@@ -342,7 +342,8 @@ impl Relay {
         self.deliver().tick_sessions(net);
         self.deliver().tick_lookouts(net);
         self.redating.step(&mut self.custody.mail_mut());
-        self.follow().tick_feed(net);
+        let in_touch = self.peers.co_custodians_in_touch(self.now).count();
+        self.follow().tick_feed(net, in_touch);
         self.wake().tick(net);
         self.repair().tick(net);
         self.ledger.follow_disk(&self.custody);

@@ -5,7 +5,7 @@
 //! - *Covering.* When a peer has restarted, this relay merges from the third custodian. Whatever counted one of that
 //!   peer's earlier boots also counted one of those two, so this copy then has it all.
 
-use postern_wire::{BootTime, Partition, RelayId};
+use postern_wire::{BootTime, IdSet, Partition, RelayId};
 
 use super::{Due, Replica, Replicas};
 use crate::coverage::{Boot, Coverage};
@@ -87,6 +87,12 @@ impl Replica {
 }
 
 impl Replicas {
+    /// Those that this relay has paired with. If one dies too, each reconnect takes a new lease.
+    pub(crate) fn fellow_survivors(&self, view: View) -> IdSet<RelayId> {
+        let paired = self.iter().filter(|(partition, replica)| replica.is_paired(view, *partition));
+        paired.filter_map(|(partition, replica)| Some(replica.survives_with(view, partition)?.0)).collect()
+    }
+
     /// `peer` survives in the vacancy that began in that epoch, and has found this relay unpaired.
     pub(crate) fn take_call_to_pair(
         &mut self,
