@@ -9,6 +9,12 @@ The answer decides whether to give each relay less to do, to move the slow ones'
 The smallest network that answers it is the target's own: 60 relays and 3 authority nodes of four cores, and 36 drivers of eight. A quarter of it has [hidden the tail before](national-on-machines.md#a-quarter-of-the-fleet-before-and-after).
 A rehearsal at a hundredth of the size, on 15 small machines, tries the scripts first.
 
+## The question for 0.7.0
+
+0.7.0 has worker threads, and phones that choose the quickest custodian. One machine can only imitate a slow host, by a quota that stops and starts its threads.
+**Do those two changes remove the tail on machines whose hosts really take their cores, and if not, where does it wait now?**
+A quarter of the target answers that while there is time to mend it: 15 relays and 3 authority nodes of four cores, and 9 drivers of eight. Each relay has the load of one of the 60. With fewer, the incident's faults would cover most mailboxes.
+
 ## Release 0.6.0
 
 The nodes and phones were `7bed0906`, played once by the driver of `47b11824`, with the steps of [`bench/machines`](../bench/README.md#the-incident-on-separate-machines). That page says [how each figure is counted](../bench/README.md#where-the-time-goes).

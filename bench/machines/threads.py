@@ -32,6 +32,7 @@ class Threads:
                     self._totals["computing"] += user - user_before
                     self._totals["disk_calls" if name.startswith("store") else "socket_calls"] += kernel - kernel_before
                     spent[thread] = user + kernel - user_before - kernel_before
+                    self._totals[f"thread {name}"] += spent[thread]
         self._busiest = max(spent, key=spent.__getitem__, default=None) if any(spent.values()) else self._busiest
         return self._totals
 
