@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from layout import HERE, LOGS, METRICS_PORT, NODE, NODE_PORT, WORK, group, hosts, place_in_zone, run, start
+from records import UNDOINGS
 
 RELAY_MEMORY = 4 << 30
 MEMORY_GROUP = Path("/sys/fs/cgroup/memory/postern-bench")
@@ -64,7 +65,7 @@ def suffer(action: str, **fault: float) -> None:
             os.killpg(group("node"), signal.SIGSTOP if action == "pause" else signal.SIGCONT)
         case _:
             raise SystemExit(f"there is no way to cause {action} here")
-    at = began if action in ("start", "heal", "resume", "unthrottle") else time.time()
+    at = began if action in UNDOINGS else time.time()
     with (LOGS / "faults.jsonl").open("a") as lines:
         print(json.dumps({"ev": "fault", "at": int(at * 1e6), "action": action, "target": TARGET} | fault), file=lines)
 

@@ -8,6 +8,8 @@ from typing import Any
 
 Json = dict[str, Any]
 WAITS = "for_one_thread", "for_messages", "for_a_batch", "for_a_thread", "for_the_disk", "for_a_fault", "for_other"
+THREAD = "thread "
+UNDOINGS = "start", "heal", "resume", "unthrottle"
 
 
 class Machine:
@@ -35,6 +37,17 @@ class Machine:
         """The part of the time in which the busiest thread ran, or waited for a core."""
         spent = self._spent(since, until)
         return spent["for_one_thread"] / (sum(spent[wait] for wait in WAITS) or 1)
+
+    def threads(self, since: float, until: float) -> dict[str, float]:
+        """The cores that the threads of each name used together."""
+        spent = self._spent(since, until)
+        seconds = max(spent["at"], 1)
+        return {name.removeprefix(THREAD): it / seconds for name, it in spent.items() if name.startswith(THREAD)}
+
+    def is_out(self, at: float) -> bool:
+        """Whether a fault was in force. A relay counts as up from its start, even before it has caught up."""
+        earlier = self.faults(0, at)
+        return bool(earlier) and earlier[-1] not in UNDOINGS
 
     def faults(self, since: float, until: float) -> list[str]:
         return [it["action"] for it in self._faults if since <= it["at"] / 1e6 <= until]

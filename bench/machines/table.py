@@ -2,7 +2,7 @@
 
 import argparse
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from statistics import mean, median
@@ -14,6 +14,7 @@ LIVE_BUNDLE, RECONNECT, DRAINED_BUNDLE, DISK_BYTES_A_SECOND, COPIES = 35e-6, 150
 # How far a relay must be from the median one, for that to count as a cause.
 STOLEN_MIN, SLOWER_MAX, MORE_WORK_MIN, ONE_THREAD_MIN = 0.2, 0.75, 1.5, 0.85
 LAST_SECONDS, LAST_SHOWN, AWAITED_SHOWN, STEPS_SHOWN = 30, 6, 4, 5
+SERVING_THREAD, LOOK_MS = "postern-worker", 50
 BUSY = {"computing": "computing", "socket_calls": "sending, in calls", "packets": "sending, outside Postern"}
 BUSY |= {"disk": "disk", "stolen": "stolen"}
 COLUMNS = BUSY | {wait: "idle, " + wait.replace("_", " ") for wait in WAITS}
@@ -46,6 +47,12 @@ class Phase:
 
     def limit(self) -> float:
         return float(max(self.report["scheduled_s"], *self.hardware_limit()))
+
+    def custodians_out(self, reconnect: Json) -> int:
+        """The most that were under a fault at one moment of that reconnect."""
+        custodians = [self.machines[name] for name in reconnect["custodians"] if name in self.machines]
+        moments = range(reconnect["due_ms"], reconnect["due_ms"] + round(reconnect["took_ms"]) + 1, LOOK_MS)
+        return max(sum(it.is_out(self.start + ms / 1e3) for it in custodians) for ms in moments)
 
     def why_slow(self, name: str, start: float, end: float) -> list[str]:
         def work(served: Json) -> int:
@@ -143,6 +150,40 @@ def show_awaited(phases: list[Phase]) -> None:
     show(title, ("phase", "relay", "part of their wait", *WHY), (row for it in slow for row in rows(it)))
 
 
+def show_faults_met(phases: list[Phase]) -> None:
+    def rows(phase: Phase) -> Iterable[list[object]]:
+        waits: dict[int, list[float]] = defaultdict(list)
+        for it in phase.report["slowest_reconnects"]:
+            waits[phase.custodians_out(it)].append(it["took_ms"] / 1e3)
+        for out, seconds in sorted(waits.items()):
+            yield [f"`{phase.name}`", out, len(seconds), f"{median(seconds):.2f}", f"{max(seconds):.2f}"]
+
+    title = "The slowest 1% of reconnects, by the most custodians that were under a fault at once"
+    show(title, ("phase", "custodians", "reconnects", "median, s", "longest"), (r for it in phases for r in rows(it)))
+
+
+def show_setbacks(phases: list[Phase]) -> None:
+    def counts(phase: Phase) -> str:
+        setbacks: Counter[str] = Counter(phase.report["setbacks"])
+        return ", ".join(f"`{kind}` {count:,}" for kind, count in setbacks.most_common())
+
+    rows = ([f"`{it.name}`", f"{it.report['handshakes']:,}", counts(it)] for it in phases if it.report["setbacks"])
+    show("What made phones try again", ("phase", "handshakes", "setbacks"), rows)
+
+
+def show_relays(phases: list[Phase], relays: list[Machine]) -> None:
+    def cell(relay: Machine, phase: Phase) -> str:
+        span = phase.start, phase.start + phase.report["scheduled_s"]
+        cores = relay.threads(*span)
+        return f"{relay.shares(*span)['stolen']:.0%}; {cores.get(SERVING_THREAD, 0):.2f}; {sum(cores.values()):.2f}"
+
+    usual = median(it.speed for it in relays)
+    relays = sorted(relays, key=lambda it: (it.name.rpartition(":")[0], len(it.name), it.name))
+    rows = ([f"`{it.name}`", f"{it.speed / usual:.2f}", *(cell(it, phase) for phase in phases)] for it in relays)
+    title = "Each relay: the share that was stolen; the cores that its serving thread used; those of all its threads"
+    show(title, ("relay", "processor, over the median", *(f"`{it.name}`" for it in phases)), rows)
+
+
 def main(logs: Path) -> None:
     machines = {it.name: it for it in map(Machine, (file.parent for file in logs.rglob("machine.json")))}
     reports = [json.loads(file.read_text()) for file in logs.rglob("report.json")]
@@ -163,6 +204,10 @@ def main(logs: Path) -> None:
         show_shares(title, spans, by_role[role])
     show_last(phases)
     show_awaited(phases)
+    loaded = [it for it in phases if it.report["reconnect"]["count"] and it.report["accept"]["count"]]
+    show_faults_met(loaded)
+    show_setbacks(phases)
+    show_relays(loaded, by_role["relay"])
 
 
 if __name__ == "__main__":

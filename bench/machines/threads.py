@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from layout import run
+from records import THREAD
 
 TICKS, LOOKS_A_SECOND = 100, 20
 # By a part of the name of the kernel function in which a thread sleeps.
@@ -32,7 +33,7 @@ class Threads:
                     self._totals["computing"] += user - user_before
                     self._totals["disk_calls" if name.startswith("store") else "socket_calls"] += kernel - kernel_before
                     spent[thread] = user + kernel - user_before - kernel_before
-                    self._totals[f"thread {name}"] += spent[thread]
+                    self._totals[THREAD + name] += spent[thread]
         self._busiest = max(spent, key=spent.__getitem__, default=None) if any(spent.values()) else self._busiest
         return self._totals
 
