@@ -54,7 +54,7 @@ One run took 73 minutes, on a host where the builds took ten. Seventeen tests fa
 | failed | cause | change |
 | --- | --- | --- |
 | Nine searches of the logic, at 30 minutes each | They took only spare time, and there was none | They have the normal priority, and run while the Rust clusters mostly wait |
-| `killed_applications`, and the scene of truth-102 | Each syncs tens of thousands of times, one after the other. The first takes 44 s on an idle disk. Beside the scenes, a sync has taken 65 ms. That this ended them is inferred, since the run's log was cut | The scenes wait for the Rust clusters. Both tests may take about twice as long before the runner calls them hung; their work and checks are the same |
+| `killed_applications`, and the scene of truth-102 | Each syncs tens of thousands of times, one after the other. The first takes 44 s on an idle disk. Beside the scenes, a sync has taken 65 ms. With 30 ms added to each sync, the scene ran into its limit of 20 minutes. That this ended them in CI is inferred, since the run's log was cut | The scenes wait for the Rust clusters. Both tests may take about twice as long before the runner calls them hung; their work and checks are the same |
 | The fence's tests of expiry | The set-up had to fit into 15 s. With 65 ms added to each sync it takes 55 | The orders' validity grows with the time that the phones took to join. With that delay they pass, in 6 minutes |
 
 ## The quick tests
