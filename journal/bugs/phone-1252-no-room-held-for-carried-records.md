@@ -1,7 +1,9 @@
-# phone-1252: no room is held for records that a merge carries (open)
+# phone-1252: no room was held for records that a merge carries
 
 **Found by** reading `device-store/src/sqlite.rs`. It has not been seen to happen.
 
-**Cause.** Only `add_batch` holds the room for a later merge. A transaction that ends with a merge can carry scattered records without that, until the next write makes a batch. If the disk goes from a gigabyte free to full in between, every write must first merge them all, and may lack the room. Nothing is lost.
+**Cause.** Only a batch held the room for a later merge. A transaction that ended with a merge could carry scattered records without that. If the disk then went from a gigabyte free to full, every write had to merge them all first, and could lack the room.
 
-**Open.** `merge` should carry only if `hold_room` succeeds, and otherwise sweep all.
+**Fix.** Such a transaction holds that room too, or else sweeps all.
+
+**Test.** `nor_does_sweeping_the_records_that_a_merge_has_carried`.

@@ -359,6 +359,11 @@ impl Store for SqliteStore {
     fn commit(&mut self) -> Result<()> {
         if self.open.as_ref().is_some_and(|open| open.is_direct || open.writes > 0) && !self.store_batch()? {
             self.merge(false)?;
+            // On a full disk the next write has to sweep all that is carried, even one that would free space.
+            let Self { table, scattered, .. } = self;
+            if scattered.carried_count() > 0 && !table.hold_room(0, scattered.count(), scattered.bytes())? {
+                self.merge(true)?;
+            }
         }
         self.table.commit()?;
         self.open = None;

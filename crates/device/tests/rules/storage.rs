@@ -421,6 +421,20 @@ fn merging_a_batch_takes_no_room_that_the_store_did_not_hold() {
     }
 }
 
+/// phone-1252.
+#[test]
+fn nor_does_sweeping_the_records_that_a_merge_has_carried() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut store = SqliteStore::open(&folder.path().join("db"), Some(&[1; 32])).unwrap();
+    store.begin().unwrap();
+    (0..20_000u32)
+        .for_each(|index| store.put(&[&b"s"[..], &index.to_le_bytes()].concat(), vec![7; 100]).unwrap());
+    // A value too long for a batch forces the merge.
+    store.put(b"b", vec![7; 5_000]).unwrap();
+    store.commit().unwrap();
+    assert!(folder.path().join("db.reserve").metadata().unwrap().len() > 20_000 * 100);
+}
+
 #[test]
 fn a_long_value_has_a_side_file_only_while_it_lasts_and_the_store_is_open() {
     let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
