@@ -45,7 +45,7 @@ Someone who had not written this tried to break it. Each finding has a test that
 
 - **A relay that came back got its lease before its request was weighed** (restore-995). Only the opening of a reign waited. If the nodes ran on out of everyone's reach, or one zone was cut off, the lease came 6 ms ahead of the hold, and a phone that waited at the relay collected. Such a relay now waits until what it lists is weighed. Once every lease has lapsed, all wait for each other's lists, and up to 3 s for missing relays, as after an outage. To begin a new reign instead would have been shorter, but a leader without relays could then log no revocation. Links that have a lease never wait, so no key can stop renewals with a stream of requests.
 - **A kept roster with one bad cell held nobody** (restore-996), though a served one suspends its sure leavers. It now goes on as that very request, with the same guard.
-- **A hold did not grow** (restore-997). Whoever joined a mission while a leaving was held up could send orders to the leaver. The leader now looks again when a grant is made, too, and asks only the mover's end of an edge to be older than the request. The new edge is open until that look, about a quarter of a second and a commit (restore-999).
+- **A hold did not grow** (restore-997). Whoever joined a mission while a leaving was held up could send orders to the leaver. The leader now looks again when a grant is made, too, and asks only the mover's end of an edge to be older than the request. Relays hear of the new edge only behind its hold (restore-999).
 - **Relays kept 8 MiB at a time for a revoked key** (restore-998), which the leader then fetched over the lease link. They have its revocation, and now refuse it.
 
 The simulator's fault now also puts a running authority out of the relays' reach. That failed 4 of 816 seeds at first, through the simulator's own mistake: the end of the trouble had mended the cut and repeated the request, and the hold was recorded only afterwards, so nothing ended it.

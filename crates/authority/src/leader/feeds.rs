@@ -209,7 +209,8 @@ impl Feeds {
         state.roster.majority_reached(|relay| saved.get(&relay).copied().unwrap_or(0)) >= number
     }
 
-    pub(super) fn pump(&mut self, turn: &mut Turn, leases: &Leases, holders: &Holders) {
+    /// A relay is fed only once it has saved the revocation with the number `hold`.
+    pub(super) fn pump(&mut self, turn: &mut Turn, leases: &Leases, holders: &Holders, hold: u64) {
         let (state, now) = (turn.state, turn.now);
         if self.all_sent == Some(state.directory.number()) {
             return;
@@ -226,7 +227,7 @@ impl Feeds {
             return self.signatures.forget_all();
         }
         self.signatures.cost = 0;
-        let leaving = state.revocations.pending_rearrangement().unwrap_or(0);
+        let leaving = state.revocations.pending_rearrangement().unwrap_or(0).max(hold);
         for link in behind {
             let Some(FeedLink { relay, follower: Some(follower), rests_until, skip_told, .. }) =
                 self.links.get_mut(&link)

@@ -207,6 +207,11 @@ impl Lanes {
         self.all[Lane::GrantSync as usize].1
     }
 
+    /// Grows with each change to rules or memberships.
+    pub(super) fn last_regrouping(&self) -> Ticket {
+        self.all[Lane::Missions as usize].1
+    }
+
     /// Whether a roster that has added this name may yet give it further missions, or make it a lead.
     pub(super) fn is_being_added(&self, line: DeviceIndex, log: &Proposer) -> bool {
         line >= self.first_joiner && !self.is_clear(Lane::Roster, log)

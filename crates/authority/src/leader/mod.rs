@@ -13,6 +13,7 @@ mod farewells;
 mod feeds;
 mod follower;
 mod gathering;
+mod held_edges;
 mod holders;
 mod lanes;
 mod leases;

@@ -12,6 +12,7 @@ use postern_wire::{
 
 use super::chores::Chores;
 use super::gathering::Gathering;
+use super::held_edges::{Edges, HeldEdges};
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
 use super::proposer::{Proposer, Ticket};
@@ -48,6 +49,7 @@ pub(crate) struct Reign {
     pub(super) closing: Ticket,
     /// The held-up operations that this leader has weighed with a whole log, and found still to be done.
     pub(super) confirmed_holds: BTreeSet<RequestId>,
+    pub(super) held_edges: HeldEdges,
 }
 
 impl Reign {
@@ -71,6 +73,7 @@ impl Reign {
             operating: Ticket::default(),
             closing: Ticket::default(),
             confirmed_holds: BTreeSet::new(),
+            held_edges: HeldEdges::default(),
         }
     }
 
@@ -233,7 +236,13 @@ impl Reign {
         }
     }
 
+    pub(super) fn edges(&self, state: &State) -> Edges {
+        Edges::of(state, &self.lanes, &self.log)
+    }
+
     fn serve(&mut self, turn: &mut Turn, time: TimeBounds) {
+        let is_logged = self.log.is_applied(self.operating);
+        let hold = self.held_edges.revocation_awaited(turn.state, self.edges(turn.state), is_logged);
         let Self {
             log, tending, chores, relays: Relays { leases, holders, feeds, tracker, rotation }, ..
         } = self;
@@ -249,7 +258,7 @@ impl Reign {
         chores.propose_bulk(turn, log);
         chores.enrol(turn, log, feeds, time.late);
         tending.poll(turn, log, time);
-        feeds.pump(turn, leases, holders);
+        feeds.pump(turn, leases, holders, hold);
         rotation.retire_outgoing(turn, log, tracker);
     }
 

@@ -69,6 +69,8 @@ pub(crate) struct Relay {
     pub ignores_retirement: bool,
     pub cards: BTreeMap<DeviceId, (pb::Signed, pb::DeviceCard)>,
     pub grants: BTreeMap<GrantId, (pb::Signed, pb::Grant)>,
+    /// Each edition of a grant that has come, with the number of revocations that it had by then.
+    pub editions: Vec<(pb::Grant, usize)>,
     pub enrolled: Vec<pb::Enrolled>,
     /// What it says about any edge that it is asked about.
     pub edge: pb::EdgeReport,
@@ -142,6 +144,7 @@ impl Relay {
             ignores_retirement: false,
             cards: BTreeMap::new(),
             grants: BTreeMap::new(),
+            editions: Vec::new(),
             enrolled: Vec::new(),
             edge: Default::default(),
             counts_files: true,
@@ -474,6 +477,7 @@ impl Relay {
                             "a grant came before its card"
                         );
                     }
+                    self.editions.push((grant.clone(), self.revocations.len()));
                     self.grants.insert(GrantId::parse(&grant.grant).unwrap(), (signed, grant));
                 }
                 if self.lacks_room_for_papers {

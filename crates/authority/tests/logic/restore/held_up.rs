@@ -54,11 +54,22 @@ fn keep_in_blackout(rig: &mut Rig, key: PublicKey, request: &Request) -> Request
 
 /// The gate of a relay, with the revocations that its lease names.
 pub(super) fn gate_of(rig: &Rig, relay: usize) -> Gate {
-    let (relay, mut gate) = (&rig.relays[relay], Gate::default());
-    for signed in &relay.revocations[..relay.checkpoint().revocation as usize] {
+    let relay = &rig.relays[relay];
+    gate_with(&relay.revocations[..relay.checkpoint().revocation as usize])
+}
+
+fn gate_with(revocations: &[pb::Signed]) -> Gate {
+    let mut gate = Gate::default();
+    for signed in revocations {
         gate.revocations.add(signed.clone(), pb::Revocation::unverified(signed).unwrap()).unwrap();
     }
     gate
+}
+
+fn terms_of(grant: &pb::Grant) -> Terms {
+    let [sender, recipient] = [&grant.sender, &grant.recipient].map(|it| DeviceId::parse(it).unwrap());
+    let (grant, acquaintance) = (GrantId::parse(&grant.grant).unwrap(), Acquaintance::of(grant).unwrap());
+    Terms { grant, sender, recipient, acquaintance, not_after: Time(0), after_revocation: 0 }
 }
 
 /// The edges on which that gate releases nothing.
@@ -66,9 +77,7 @@ fn stopped_by(rig: &mut Rig, gate: &Gate) -> Vec<String> {
     let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
     let name = |id| devices.iter().find(|it| it.id == id).map(|it| it.name.clone());
     let stopped = rig.relays[0].grants.values().filter_map(|(_, grant)| {
-        let [sender, recipient] = [&grant.sender, &grant.recipient].map(|it| DeviceId::parse(it).unwrap());
-        let (grant, acquaintance) = (GrantId::parse(&grant.grant).unwrap(), Acquaintance::of(grant).unwrap());
-        let terms = Terms { grant, sender, recipient, acquaintance, not_after: Time(0), after_revocation: 0 };
+        let terms @ Terms { sender, recipient, .. } = terms_of(grant);
         let is_stopped = gate.admit(&terms).is_err() || gate.revocations.is_device_suspended(recipient);
         is_stopped.then(|| Some(format!("{}:{}", name(sender)?, name(recipient)?)))?
     });
@@ -762,4 +771,34 @@ fn a_leaver_gets_no_order_from_a_member_who_joins_while_her_leaving_is_held_up()
     stopped_in_first_lease(&mut rig);
     rig.add_devices("m", &["dan"]);
     assert_eq!(stopped(&mut rig), ["ana:ben", "ben:ana", "ben:cy", "ben:dan", "cy:ben", "dan:ben"]);
+}
+
+/// restore-999. Hal has had an explicit grant to Ben since long before he joins.
+#[test]
+fn no_relay_hears_of_a_new_members_edge_to_the_leaver_before_its_hold() {
+    let mut rig = network();
+    rig.grant(&[("hal", "ben")]);
+    let set = SetMissions { missions: vec!["m".into()], talk: Some(Talk::All), ..Default::default() };
+    rig.ask(Request::SetMissions(set)).unwrap();
+    rig.run(seconds(10));
+    let admin = rig.operator;
+    keep_in_blackout(&mut rig, admin, &leaving("ben"));
+    stopped_in_first_lease(&mut rig);
+    rig.run(seconds(10));
+    let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;
+    let ben = devices.iter().find(|it| it.name == "ben").unwrap().id;
+    rig.relays.iter_mut().for_each(|relay| relay.editions.clear());
+
+    rig.add_devices("m", &["dan"]);
+    let joining = ChangeMembers { names: vec!["hal".into()], join: Some("m".into()), ..Default::default() };
+    rig.ask(Request::ChangeMembers(joining)).unwrap();
+    let stopped = stopped(&mut rig);
+    assert!(["dan:ben", "hal:ben"].iter().all(|it| stopped.contains(&it.to_string())), "{stopped:?}");
+    for relay in &rig.relays {
+        let to_ben = Vec::from_iter(relay.editions.iter().filter(|(it, _)| terms_of(it).recipient == ben));
+        let is_held = |(grant, known): &&(pb::Grant, usize)| {
+            gate_with(&relay.revocations[..*known]).admit(&terms_of(grant)).is_err()
+        };
+        assert!(to_ben.len() >= 2 && to_ben.iter().all(is_held));
+    }
 }

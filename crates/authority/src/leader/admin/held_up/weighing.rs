@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postern_admin::{Error, ErrorKind, RefusedRoster, Request, Response, SyncRoster};
 use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
-use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId};
+use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, Time};
 
 use super::ending::{end, turn_hold};
 use super::preview::preview;
@@ -13,6 +13,7 @@ use crate::leader::admin::session::attempt::Attempt;
 use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
 use crate::leader::admin::session::losses::Losses;
 use crate::leader::admin::session::scope::Scope;
+use crate::leader::held_edges::Edges;
 use crate::leader::reign::Reign;
 use crate::leader::turn::{Turn, audit};
 use crate::shelf::Shelved;
@@ -33,16 +34,16 @@ pub(crate) struct Weighing {
     has_lifted_marks: bool,
 }
 
-/// Only a revocation can end a hold, and only a new grant can get past it.
+/// Only a revocation can end a hold, and only a new grant or member can get past it.
 #[derive(Clone, Copy, PartialEq)]
 struct Seen {
     revocation: u64,
-    grants: usize,
+    edges: Edges,
 }
 
 impl Seen {
-    fn of(state: &State) -> Self {
-        Self { revocation: state.revocations.latest(), grants: state.directory.grants().len() }
+    fn of(state: &State, reign: &Reign) -> Self {
+        Self { revocation: state.revocations.latest(), edges: reign.edges(state) }
     }
 }
 
@@ -55,7 +56,7 @@ struct Preview {
 }
 
 impl Preview {
-    fn of(state: &State, operation: Operation) -> Self {
+    fn of(state: &State, reign: &Reign, operation: Operation) -> Self {
         // A mark may be nobody's.
         let operator = state.operators.by_key(operation.asker).unwrap_or(ROOT_OPERATOR);
         let (mut request, is_first) = (operation.request(), operation.progress == Progress::Kept);
@@ -68,7 +69,7 @@ impl Preview {
             Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
             None => unreadable(call),
         });
-        Self { operation, operator, seen: Seen::of(state), so_far, task }
+        Self { operation, operator, seen: Seen::of(state, reign), so_far, task }
     }
 }
 
@@ -92,9 +93,11 @@ impl Weighing {
         };
         let (operation, losses) = (&preview.operation, call.so_far.losses.take().unwrap_or_default());
         self.looked_at.insert(operation.id, (preview.seen, call.turn.now));
+        let edges = losses.movers.as_ref().map(|_| preview.seen.edges);
+        call.reign.held_edges.note_look(call.turn.state, operation.id, edges);
         call.go_on();
         if let Some(rest) = refusal.as_ref().and_then(|it| what_survives(operation, it)) {
-            return self.under_way = Some(Preview::of(call.state(), rest));
+            return self.under_way = Some(Preview::of(call.state(), call.reign, rest));
         }
         let changes = match call.state().operations.get(operation.id) {
             _ if call.state().end_of(operation.id).is_some() => Vec::new(),
@@ -129,14 +132,14 @@ impl Weighing {
         {
             reign.log.send_along(Change::LiftBrake(state.marks.0.iter().map(|it| (it.id, it.key)).collect()));
         }
-        Some(Preview::of(state, first.or_else(|| self.next_to_look_at(turn).cloned())?))
+        Some(Preview::of(state, reign, first.or_else(|| self.next_to_look_at(turn, reign).cloned())?))
     }
 
-    fn next_to_look_at<'a>(&mut self, turn: &mut Turn<'a>) -> Option<&'a Operation> {
+    fn next_to_look_at<'a>(&mut self, turn: &mut Turn<'a>, reign: &Reign) -> Option<&'a Operation> {
         let (state, now) = (turn.state, turn.now);
         self.looked_at.retain(|id, _| state.operations.get(*id).is_some());
         let due = state.operations.held_up().filter_map(|it| match self.looked_at.get(&it.id) {
-            Some((seen, _)) if *seen == Seen::of(state) => None,
+            Some((seen, _)) if *seen == Seen::of(state, reign) => None,
             last => Some((last.map_or(now, |(_, at)| *at + LOOK_INTERVAL), it)),
         });
         let (at, operation) = due.min_by_key(|(at, _)| *at)?;
@@ -284,11 +287,15 @@ fn hold(
     changes
 }
 
-/// As when someone joins the mission whose leaving is held up. An older edge that is open was resumed by an operator.
+/// As when someone joins the mission whose leaving is held up. Any other edge that is open was resumed by an operator.
 fn hold_new_edges(call: &mut Call, operation: &Operation, mut losses: Losses) -> Vec<Change> {
     let (state, edges) = (call.state(), call.state().directory.grants());
     let [_, held] = state.held_by(operation).map(BTreeSet::from_iter);
-    let is_new = |it| edges[it].not_before + CHECKPOINT_WIDTH_MAX > operation.asked_at;
+    let is_since = |at: Time| at + CHECKPOINT_WIDTH_MAX > operation.asked_at;
+    let has_joined = |device| state.directory.memberships(device).any(|it| is_since(it.issue.at));
+    let is_new = |it| {
+        is_since(edges[it].not_before) || has_joined(edges[it].sender) || has_joined(edges[it].recipient)
+    };
     let by_rule = losses.movers.is_some();
     losses.grants.retain(|id| by_rule && !held.contains(id) && edges.by_id(GrantId(*id)).is_some_and(is_new));
     let ([_, grants], request) = (losers(state, operation, losses), RequestId(call.turn.entropy.bytes()));
