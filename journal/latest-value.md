@@ -45,6 +45,15 @@ The second is the right one once cards say what a recipient reads.
 
 A backup that is restored before the marks are kept can still send a replaced value. It comes marked `late`, and the promises list that case.
 
+## Review
+
+Someone who had not written this read it, and narrowed the checkers.
+
+- The proof could be false ([truth-1400](bugs/truth-1400-own-position-hides-a-sent-value.md)), and an undated value had the wrong mark ([truth-1260](bugs/truth-1260-undated-replaced-value-is-only-maybe-late.md)).
+- Replaced values used up the marks of cancellations. Relays now count the two apart. Those on 0.6.0 do not.
+- The checker excused a gap, and the simulator an *unknown*, for any value that had a successor before it was accepted, even one that had left the phone. After any restore, such a value had no place in the order at all. Now a value counts as replaced only in a copy of the sender that has never sent it, and only that copy's mail may pass it. Its *unknown* needs a fault at the servers.
+- The simulator counted every gap in a sender's numbers as passed over. Now the header's horizon must have passed.
+
 ## Figures
 
 `bench/urgent/run --scenes expired latest mixed --kbit-s 20 --round-trip-ms 200 --runs 2`, on a development build and a very busy machine. The time runs from the SOS's `send`, as the phone begins to connect, to its recipient's application. The target is 2 s.

@@ -269,10 +269,11 @@ The tests are the bug's scenes, or else those that its file names.
 | file-904 | closed | [a file is called *accepted* though its order will not come](file-904-unknown-orders-file-is-called-accepted.md) | `a_file_is_not_called_accepted_while_its_order_is_unknown` |
 | file-905 | closed | [an expired file stays *accepted*, and its question gets no answer](file-905-expired-file-asks-in-vain.md) | `a_file_ends_at_its_own_expiry_though_a_backup_could_have_given_it_a_later_one` |
 | file-910 | closed | [an order came after a leaving and a return, but its sender had dropped the file](file-910-given-up-orders-file-is-dropped.md) | [test_returned_order_waits_for_a_dropped_file](../../regressions/tests/files/test_returned_order_waits_for_a_dropped_file.py) |
-| file-960 | **open** | [after the relays have restarted, a file that is too large for a gateway stays *queued*, and then ends as `declined`](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
+| file-960 | closed | [after the relays had restarted, a file that was too large for a gateway stayed *queued*](file-960-refused-file-is-called-declined.md) | [test_large_file_never_reaches_a_gateway](../../regressions/tests/files/test_large_file_never_reaches_a_gateway.py) |
 | file-981 | closed | [a declined file stayed accepted after a restore](file-981-declined-file-stays-accepted.md) |  |
-| file-1200 | **open** | [a file is called damaged after relays refused it for a leaving](file-1200-damaged-after-a-refusal-for-a-leaving.md) |  |
-| file-1201 | **open** | [a cancelled file stays accepted after its recipient's restore](file-1201-cancelled-file-stays-accepted.md) |  |
+| file-1200 | closed | [a file was called damaged after relays refused it for a leaving](file-1200-damaged-after-a-refusal-for-a-leaving.md) | `a_file_that_relays_have_refused_for_a_leaving_is_not_called_damaged` |
+| file-1201 | closed | [a cancelled file stayed accepted after its recipient's restore](file-1201-cancelled-file-stays-accepted.md) | `so_it_does_if_the_file_is_cancelled_meanwhile`, `a_fenced_file_is_not_called_accepted_while_it_waits_for_a_receipt` |
+| file-1401 | closed | [`resend` left out a file that a damaged store had lost](file-1401-resend-leaves-out-a-lost-file.md) | `a_rescue_counts_only_the_whole_files_of_an_unsent_bundle` |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
 | http-3 | closed | [a large upload's refusal was lost, and the APIs kept an expired certificate](http-3-lost-refusal-and-old-certificate.md) | [test_gateway_and_admin_api_keep_an_expired_certificate](../../regressions/tests/devices/test_gateway_and_admin_api_keep_an_expired_certificate.py), [test_refusal_of_a_large_upload_is_lost](../../regressions/tests/devices/test_refusal_of_a_large_upload_is_lost.py) |
@@ -595,7 +596,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-933 | closed | [the first send after a reboot did not reach a replaced phone](phone-933-first-send-after-a-reboot.md) | [test_first_send_after_a_reboot_fails](../../regressions/tests/devices/test_first_send_after_a_reboot_fails.py) |
 | phone-1202 | **open** | [expired bundles behind a valid one each send a header](phone-1202-expired-behind-a-valid-bundle.md) |  |
 | phone-1240 | closed | [lookouts take a relay's last open files, and phones are turned away](phone-1240-lookouts-shut-phones-out.md) | [test_lookouts_make_way_for_phones](../../regressions/tests/relays/test_lookouts_make_way_for_phones.py) |
-| phone-1252 | **open** | [no room is held for records that a merge carries (open)](phone-1252-no-room-held-for-carried-records.md) |  |
+| phone-1252 | closed | [no room was held for records that a merge carries](phone-1252-no-room-held-for-carried-records.md) | `nor_does_sweeping_the_records_that_a_merge_has_carried` |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
@@ -739,7 +740,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-996 | closed | [a kept roster that would be refused holds nobody, not even those who have surely left](restore-996-kept-roster-with-a-bad-cell-holds-no-leaver.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-997 | closed | [a leaver whose leaving is held up gets the orders of a member who joins meanwhile](restore-997-held-leaver-gets-a-new-members-orders.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-998 | closed | [relays keep long requests for a key that they know to be revoked](restore-998-relays-keep-a-revoked-keys-requests.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
-| restore-999 | **open** | [a new edge to a leaver whose leaving is held up is open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) |  |
+| restore-999 | closed | [a new edge to a leaver whose leaving was held up was open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) | `no_relay_hears_of_a_new_members_edge_to_the_leaver_before_its_hold` |
 | restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-1062 | **open** | [a revocation during an election beside a slow disk stops deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) |  |
 | restore-1241 | closed | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) | `numbers::tests::skipped_numbers_do_not_count_as_given` |
@@ -910,7 +911,8 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-935 | closed | [a backup took a mark for proof that a bundle was never sent](truth-935-mark-is-taken-for-proof.md) |  |
 | truth-936 | closed | [a backup called a bundle unsent since it had not heard of the recipient's joining](truth-936-backup-believes-its-old-directory.md) |  |
 | truth-980 | closed | [a receipt was lost between two links](truth-980-receipt-lost-between-links.md) |  |
-| truth-1260 | **open** | [a replaced value that cannot be dated is only `maybe_late`](truth-1260-undated-replaced-value-is-only-maybe-late.md) |  |
+| truth-1260 | closed | [a replaced value that could not be dated was only `maybe_late`](truth-1260-undated-replaced-value-is-only-maybe-late.md) | `an_undated_value_that_a_backup_sends_behind_its_successor_is_late`, `maybe_late` |
+| truth-1400 | closed | [a backup could call a value `superseded` that its original had sent](truth-1400-own-position-hides-a-sent-value.md) | `a_number_that_this_store_has_given_to_a_value_hides_no_other_copys_bundle` |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |

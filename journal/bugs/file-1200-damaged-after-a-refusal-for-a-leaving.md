@@ -1,7 +1,9 @@
-# file-1200: a file is called damaged after relays refused it for a leaving
+# file-1200: a file was called damaged after relays refused it for a leaving
 
-**Open.** Found by seed 7410200, shortly after `c7000602`.
+**Found by** seeds 7410200 and 230000553, and about one fresh seed in 600.
 
-Relays stored an order, and its sender missed the answer. It then heard of a leaving, so it gave the order up as *unknown*, and relays refused the files' pieces as `NOT_MEMBER`. The sender ended the files as *unknown* and erased them (`take_blocks` in `outbox/files/upload.rs`). Later the order was delivered. Its recipient waited for the files, so the sender fenced them as orphans, whose only word is *damaged*.
+**How it showed.** Relays stored an order, and its sender missed the answer. It then heard of a leaving, and relays refused the files' pieces as blocked. The sender ended the files as *unknown*, with no fence, since another copy of it may have sent them whole. Later the order was delivered. Its recipient waited for the files, so the sender fenced them as orphans, whose only word was *damaged*.
 
-Nothing accepted is lost, and both ends hear that the files will not come. The cause is wrong. A fence has no fault for this case, and phones on 0.6.0 would not know a new one.
+**Fix.** The sender keeps why it ended such a file, until the file expires. The orphan's fence is then a leaving's, which phones on 0.6.0 know too, and the recipient hears `not_member`. A fence at the refusal would have been shorter, but could destroy a file that a backup's original has had accepted.
+
+**Test.** `a_file_that_relays_have_refused_for_a_leaving_is_not_called_damaged`.

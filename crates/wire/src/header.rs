@@ -36,6 +36,7 @@ pub const CLOSE_SPAN: Duration = Duration::from_secs(2);
 /// Stands in for a flag, which release 0.4.0 would refuse. It is no round number, since deadlines are.
 const UNSURE_MILLISECONDS: u64 = 613;
 const LATE_MILLISECONDS: u64 = 419;
+const VALUE_MILLISECONDS: u64 = 787;
 
 /// The last time up to this one that ends in so many milliseconds.
 fn ending_in(milliseconds: u64, time: Time) -> Time {
@@ -217,18 +218,24 @@ impl Header {
             && [self.queued_after, self.horizon].iter().all(|it| it.0 % 1000 == LATE_MILLISECONDS)
     }
 
-    /// The same header, for an order with an unsure time. It says whether the order was queued for this recipient, or given to
-    /// her as a later member. The milliseconds of its horizon carry that.
-    pub fn for_first_member(self, is_first: bool) -> Self {
-        let horizon = match is_first {
-            true => ending_in(LATE_MILLISECONDS, self.horizon + Duration::from_millis(999)),
-            false => self.horizon + Duration::from_millis(self.is_for_first_member().into()),
+    /// The same header, for a bundle with an unsure time. It says whether every copy of its sender sends it ahead of later
+    /// mail, which is not so for a value that can be replaced, or an order for a later member. The milliseconds of its
+    /// horizon carry that: an order's say yes, and any other bundle's say no.
+    pub fn keeping_its_turn(self, does: bool) -> Self {
+        let horizon = match does == self.mission.is_some() {
+            true => ending_in(self.turn_milliseconds(), self.horizon + Duration::from_millis(999)),
+            false => self.horizon + Duration::from_millis((self.keeps_its_turn() != does).into()),
         };
         Self { horizon, ..self }
     }
 
-    pub fn is_for_first_member(&self) -> bool {
-        self.horizon.0 % 1000 == LATE_MILLISECONDS
+    pub fn keeps_its_turn(&self) -> bool {
+        (self.horizon.0 % 1000 == self.turn_milliseconds()) == self.mission.is_some()
+    }
+
+    /// They differ, since a horizon passes to the next header, and release 0.6.0 leaves it as it is for all but orders.
+    fn turn_milliseconds(&self) -> u64 {
+        if self.mission.is_some() { LATE_MILLISECONDS } else { VALUE_MILLISECONDS }
     }
 
     /// How far it is into its stretch: the positions that share an opening.

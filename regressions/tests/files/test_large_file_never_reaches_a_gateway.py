@@ -93,7 +93,7 @@ def test_a_file_that_the_gateway_has_read_of_on_0_5_0_is_refused_too(deploy):
     assert wait_for(is_refused, 40)
 
 
-@pytest.mark.open_bug("file-960")
+@pytest.mark.bug("file-960")
 def test_its_sender_hears_of_the_refusal_though_the_relays_have_restarted(deploy, control):
     """Control: they have not."""
     net = small_relays(deploy)

@@ -95,6 +95,15 @@ impl Attachment {
         Self { staging: Staging(0), listed: Listed { id: BundleId::default(), info } }
     }
 
+    /// For a file that a damaged store has lost. A bundle lists it, so that both ends hear that it is damaged.
+    pub(crate) fn lost(info: FileInfo, id: BundleId) -> Self {
+        Self { staging: Staging(0), listed: Listed { id, info } }
+    }
+
+    pub(crate) fn is_lost(&self) -> bool {
+        self.staging.0 == 0 && !self.is_only_described()
+    }
+
     pub(crate) fn is_only_described(&self) -> bool {
         self.staging.0 == 0 && self.listed.id == BundleId::default()
     }

@@ -28,10 +28,10 @@ pub(super) enum Late {
 /// A bundle that its sender could not date counts from its first arrival at a custodian.
 ///
 /// Had a backup held it, the lost phone would have sent it ahead of all that it queued later, and the device would know
-/// its id. That does not go for an order which a backup gives to someone who has joined since.
+/// its id. That does not go for an order which a backup gives to someone who has joined since, or for a value
+/// that the lost phone may have replaced.
 pub(super) fn dated_by_arrival(tx: &Transaction, header: &Header, arrived_at: Option<Time>) -> Header {
-    let may_be_for_joiner = header.mission.is_some() && !header.is_for_first_member();
-    let arrived_at = arrived_at.filter(|_| header.may_outlast_expiry() && !may_be_for_joiner);
+    let arrived_at = arrived_at.filter(|_| header.may_outlast_expiry() && header.keeps_its_turn());
     let arrived_at = arrived_at.unwrap_or_default().min(tx.clock.latest(tx.now));
     Header { queued_after: header.queued_after.max(arrived_at), ..*header }
 }

@@ -155,6 +155,7 @@ fn tell(s: &mut Sender, id: CopyId, before: &SentCopy, copy: &SentCopy) -> Resul
 fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy: &SentCopy) -> Result<()> {
     s.tx.records.put(&id.key(), copy)?;
     files::follow_bundle(s, sent, id, [before, copy])?;
+    latest::follow(s.tx, sent, id, [before, copy])?;
     let recount = |count: &mut u64, counts: fn(&SentCopy) -> bool| {
         *count = (*count + u64::from(counts(copy))).saturating_sub(counts(before).into());
     };
@@ -179,6 +180,11 @@ fn write(s: &mut Sender, sent: &SentBundle, id: CopyId, before: &SentCopy, copy:
     if discriminant(&before.stage) != discriminant(&copy.stage) || before.is_open() && !copy.is_open() {
         let found = [Topic::Seek, Topic::SeekJoiners, Topic::MarkPassed, Topic::Vouch, Topic::Overdue];
         found.into_iter().for_each(|topic| s.questions.close(subject(topic)));
+    }
+    // Others may wait for the answer to its question.
+    if !copy.gives_way() && s.questions.is_open(subject(Topic::Line)) {
+        s.questions.close(subject(Topic::Line));
+        s.lines.look_at(&copy.name);
     }
     let mut raised = new.into_iter().flatten().filter(|it| !old.contains(&Some(*it)));
     raised.try_for_each(|topic| s.questions.store(s.tx, subject(topic)))

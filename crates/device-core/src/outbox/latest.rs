@@ -5,6 +5,7 @@
 //!
 //! - This store may be a backup, whose original has sent it. Any such copy of the device has used the edge's next
 //!   number, so one question about that number decides the whole line. Without that proof the copy is *unknown*.
+//!   The question comes before any position for a bundle that the other copy may have left out.
 //! - A backup of this store may still hold it. So it gets a [mark](super::fate) while it is valid, and each waiting copy
 //!   with a key asks for its own mark before it goes.
 
@@ -14,7 +15,7 @@ use postern_wire::{GrantId, Hash};
 use super::Sender;
 use super::bundles::sent_bundle;
 use super::copies::{change, settle};
-use crate::records::{self, CopyId, Key, SentBundle, Stage, Subject, TakeBack, Topic, Waiting};
+use crate::records::{self, CopyId, Key, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic, Waiting};
 use crate::transaction::Transaction;
 use crate::{Error, Result, State};
 
@@ -65,28 +66,77 @@ pub(super) fn forget(tx: &mut Transaction, sent: &SentBundle, id: CopyId, name: 
     }
 }
 
-/// For the first replaced copy of a line: whether no other copy of this device has sent anything that waits there.
-/// `None` until the custodians have answered.
-pub(super) fn is_line_unsent(s: &mut Sender, sent: &SentBundle, id: CopyId, grant: GrantId) -> Option<bool> {
-    // Nobody vouches while the authority is out, and later mail must not wait for that.
-    if s.lines.has_stale_members {
-        return Some(false);
-    }
-    let subject = Subject::new(Topic::Vouch, sent, id);
-    let is_number_unused = s.questions.answer_for(subject, grant, false)?;
-    Some(is_number_unused && s.questions.shows_other_copy(subject) == Some(false))
+fn replaced_in(name: &str) -> Key<(u64, CopyId)> {
+    records::replaced().id(&Hash::of(&[name_key(name).as_bytes()]).first_half())
 }
 
-/// Ends a replaced copy that could have gone on that edge.
+/// For each change of a copy.
+pub(super) fn follow(
+    tx: &mut Transaction,
+    sent: &SentBundle,
+    id: CopyId,
+    [before, copy]: [&SentCopy; 2],
+) -> Result<()> {
+    let row = || replaced_in(&copy.name).number(sent.number);
+    match [before, copy].map(SentCopy::gives_way) {
+        [false, true] => tx.records.put(&row(), &(sent.number, id)),
+        [true, false] => tx.records.delete(&row()),
+        _ => Ok(()),
+    }
+}
+
+/// The custodians' word on a line. It holds only for the pass that it begins, since this store may be backed up afterwards.
+#[derive(Clone, Copy)]
+pub(super) struct Proof {
+    grant: GrantId,
+    /// No other copy of this device has sent a bundle with a higher number from that line.
+    unsent_after: u64,
+}
+
+impl Proof {
+    const NONE: Self = Self { grant: GrantId([0; _]), unsent_after: u64::MAX };
+
+    pub(super) fn new(tx: &mut Transaction, grant: GrantId, is_number_unused: bool) -> Result<Self> {
+        let unsent_after = tx.records.find(&records::unsure_count().id(&grant.0))?.unwrap_or(0);
+        Ok(if is_number_unused { Self { grant, unsent_after } } else { Self::NONE })
+    }
+}
+
+/// Returns `None` if the line has replaced copies, and the custodians have yet to answer for them.
+pub(super) fn proof_for(
+    s: &mut Sender,
+    name: &str,
+    grant: GrantId,
+    known: Option<Proof>,
+) -> Result<Option<Proof>> {
+    // Nobody vouches while the authority is out, and later mail must not wait for that.
+    if known.is_some() || s.lines.has_stale_members {
+        return Ok(known.or(Some(Proof::NONE)));
+    }
+    let Some((number, copy)) = s.tx.records.between(&replaced_in(name), &replaced_in(name), 1)?.pop() else {
+        return Ok(Some(Proof::NONE));
+    };
+    s.questions.answer_for(Subject { topic: Topic::Line, number, copy }, grant, false);
+    Ok(None)
+}
+
+/// For a position whose bundle another copy of this device may have left out. That copy would have given this number to one
+/// of the bundles that wait now, so the next number no longer proves anything of them.
+pub(super) fn note_unsure_count(tx: &mut Transaction, grant: GrantId) -> Result<()> {
+    let newest = tx.counters.sent;
+    tx.records.put(&records::unsure_count().id(&grant.0), &newest)
+}
+
+/// Ends a replaced copy.
 pub(super) fn end(
     s: &mut Sender,
-    (sent, id): (&SentBundle, CopyId),
-    (waiting, grant): (&Waiting, GrantId),
-    is_line_unsent: bool,
+    sent: &SentBundle,
+    id: CopyId,
+    waiting: &Waiting,
+    proof: Proof,
 ) -> Result<()> {
-    // The answer is about this edge alone.
-    let word =
-        if is_line_unsent && waiting.meant_for == Some(grant) { State::Superseded } else { State::Unknown };
+    let is_unsent = waiting.meant_for == Some(proof.grant) && sent.number > proof.unsent_after;
+    let word = if is_unsent { State::Superseded } else { State::Unknown };
     match sent.dates.latest_expiry() <= s.passed() {
         true => settle(s, id, |_| word),
         false => change(s, id, |it| it.stage = Stage::GivingUp(word)),

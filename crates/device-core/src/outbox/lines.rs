@@ -77,7 +77,7 @@ pub(super) struct Pass {
     pub skips_parked: bool,
 }
 
-const WHOLE: Pass = Pass { from: 0, through: u64::MAX, skips_parked: false };
+pub(super) const WHOLE: Pass = Pass { from: 0, through: u64::MAX, skips_parked: false };
 
 fn least<T: Ord>(known: Option<T>, new: Option<T>) -> Option<T> {
     known.into_iter().chain(new).min()

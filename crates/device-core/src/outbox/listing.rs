@@ -53,16 +53,18 @@ pub(crate) fn pending(s: &mut Sender, on_link: impl Fn(GrantId) -> Wait) -> Resu
             Stage::Placed { grant, seq, .. } if seq > s.edges.get(grant).accepted => on_link(grant),
             Stage::Placed { .. } => Wait::RecipientToCollect,
             Stage::Waiting(_) if s.lines.awaits_members(sent.number) => Wait::Members,
-            Stage::Waiting(_) if !asks(Topic::Vouch) => match s.live_grant_to(&copy.name) {
-                None => Wait::Grant,
-                Some(grant) if directory.is_held(grant) => Wait::Held,
-                Some(grant) if directory.peer(directory.edge(grant).recipient).keys.is_none() => {
-                    Wait::RecipientToJoin
+            Stage::Waiting(_) if !asks(Topic::Vouch) && !asks(Topic::Line) => {
+                match s.live_grant_to(&copy.name) {
+                    None => Wait::Grant,
+                    Some(grant) if directory.is_held(grant) => Wait::Held,
+                    Some(grant) if directory.peer(directory.edge(grant).recipient).keys.is_none() => {
+                        Wait::RecipientToJoin
+                    }
+                    Some(_) if !s.tx.clock.is_anchored() => Wait::Connection,
+                    Some(_) if !s.tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
+                    Some(_) => Wait::Relay,
                 }
-                Some(_) if !s.tx.clock.is_anchored() => Wait::Connection,
-                Some(_) if !s.tx.clock.can_date() => Wait::Retry(Reason::TimeUncertain),
-                Some(_) => Wait::Relay,
-            },
+            }
             _ => Wait::Custodians,
         };
         let listed = Pending { sent: sent.summary(), to: copy.name.clone(), state: copy.shown(), waits_for };

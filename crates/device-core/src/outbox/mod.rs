@@ -201,14 +201,18 @@ impl Outbox {
 
     /// Whether a copy's word waits for its edge's last receipts, or for the custodians to vouch.
     pub(crate) fn awaits_custodians(&self) -> bool {
-        !self.readings.endings().is_empty() || self.questions.has(Topic::Vouch)
+        !self.readings.endings().is_empty() || self.awaits_vouching()
+    }
+
+    fn awaits_vouching(&self) -> bool {
+        self.questions.has(Topic::Vouch) || self.questions.has(Topic::Line)
     }
 
     /// What is left on an ended edge once the custodians have been asked is *unknown*, and may never get a receipt.
     pub(crate) fn awaits_receipts(&self, directory: &Directory) -> bool {
         let mut owed = self.edges.all().filter(|(_, sending)| sending.settled < sending.accepted);
         self.is_cancelling()
-            || self.questions.has(Topic::Vouch)
+            || self.awaits_vouching()
             || owed.any(|(grant, _)| !directory.has_ended(grant) || self.readings.endings().contains(&grant))
     }
 }

@@ -1,5 +1,6 @@
 //! Gives each waiting copy its position, gives it up, or says what it waits for.
 
+use postern_names::name_key;
 use postern_seal::{PayloadKey, SealingPublicKey};
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::{GrantId, Header, MissionTag, Time};
@@ -7,6 +8,8 @@ use postern_wire::{GrantId, Header, MissionTag, Time};
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
 use super::fate::{give_up, has_noted_passing, last_word, was_given_up};
+use super::latest::Proof;
+use super::lines::{Pass, WHOLE};
 use super::queue::{
     dated, follows_revocation, is_too_old, may_come_unmarked, may_have_been_too_old, note_turn, sign_in_turn,
 };
@@ -104,6 +107,7 @@ pub(super) fn place_firsts(s: &mut Sender, names: &[String]) -> Result<Vec<Grant
             && let copy @ SentCopy { state: State::Queued, stage: Stage::Waiting(waiting), .. } =
                 copies::get(s, id)?
             && let Decision::Go(grant) = decide(s, &sent, id, &copy, &waiting)?
+            && !may_be_left_out(s, &sent, grant)
             && let Some((header, recipient)) = next_header(s, &sent, id, grant)?
             && let Some(key) = sent.key_if(true)?
         {
@@ -137,38 +141,47 @@ fn note_placed(s: &mut Sender, sent: &SentBundle, id: CopyId, (grant, seq): (Gra
 
 /// Decides the copies for which anything has happened.
 pub(crate) fn place_waiting(s: &mut Sender) -> Result<()> {
+    let mut due = s.lines.take_due(s.passed(), s.tx.config.copies_a_step.get()).into_iter();
+    due.try_for_each(|(name, pass)| decide_line(s, &name, pass, None))
+}
+
+/// For the custodians' answer about a line that has replaced copies.
+pub(super) fn place_proven(s: &mut Sender, name: &str, grant: GrantId, is_number_unused: bool) -> Result<()> {
+    let proof = Proof::new(s.tx, grant, is_number_unused)?;
+    decide_line(s, &name_key(name), WHOLE, Some(proof))
+}
+
+fn decide_line(s: &mut Sender, name: &str, pass: Pass, proof: Option<Proof>) -> Result<()> {
     let passed = s.passed();
-    for (name, pass) in s.lines.take_due(passed, s.tx.config.copies_a_step.get()) {
-        let mut is_first = s.lines.read(s.tx, &name, 0, 1)?.iter().all(|first| first.number >= pass.from);
-        let (mut next, mut passable, mut is_unsent) = (pass.from, Vec::new(), None);
-        'line: while let rows @ [.., last] = &s.lines.read(s.tx, &name, next, READ_AT_ONCE)?[..] {
-            next = last.number + 1;
-            for row in rows {
-                if row.number > pass.through && !is_first {
-                    break 'line;
-                } else if pass.skips_parked && row.parked_until > Some(passed) {
-                    s.lines.keep(&name, row.number, true, row.parked_until);
-                    is_first = false;
-                } else {
-                    match step(s, row, is_first.then_some(&passable), &mut is_unsent)? {
-                        Step::Placed => note_overtaken(s, &mut passable)?,
-                        Step::Ended => {}
-                        Step::LetsPass if is_first => {
-                            s.lines.note_passable(&name);
-                            passable.push(row.copy);
-                        }
-                        Step::LetsPass | Step::Stays => is_first = false,
+    let mut is_first = s.lines.read(s.tx, name, 0, 1)?.iter().all(|first| first.number >= pass.from);
+    let (mut next, mut passable) = (pass.from, Vec::new());
+    'line: while let rows @ [.., last] = &s.lines.read(s.tx, name, next, READ_AT_ONCE)?[..] {
+        next = last.number + 1;
+        for row in rows {
+            if row.number > pass.through && !is_first {
+                break 'line;
+            } else if pass.skips_parked && row.parked_until > Some(passed) {
+                s.lines.keep(name, row.number, true, row.parked_until);
+                is_first = false;
+            } else {
+                match step(s, row, is_first.then_some(&passable), proof)? {
+                    Step::Placed => note_overtaken(s, &mut passable)?,
+                    Step::Ended => {}
+                    Step::LetsPass if is_first => {
+                        s.lines.note_passable(name);
+                        passable.push(row.copy);
                     }
+                    Step::LetsPass | Step::Stays => is_first = false,
                 }
             }
         }
-        if is_first && !s.lines.is_passable(&name) {
-            s.lines.note_empty(&name);
-        } else {
-            fold_expired(s, &name)?;
-        }
     }
-    Ok(())
+    if is_first && !s.lines.is_passable(name) {
+        s.lines.note_empty(name);
+        Ok(())
+    } else {
+        fold_expired(s, name)
+    }
 }
 
 fn note_overtaken(s: &mut Sender, passed: &mut Vec<CopyId>) -> Result<()> {
@@ -201,14 +214,8 @@ fn may_pass(s: &mut Sender, passable: &[CopyId], grant: GrantId) -> Result<bool>
     passable.iter().try_fold(true, |so_far, id| Ok(has_noted_passing(s, *id, grant)? && so_far))
 }
 
-/// `ahead` is `None` unless all that is ahead of it in its line lets it pass. `is_unsent` keeps the custodians' answer for
-/// the line's other replaced copies.
-fn step(
-    s: &mut Sender,
-    row: &InLine,
-    ahead: Option<&[CopyId]>,
-    is_unsent: &mut Option<bool>,
-) -> Result<Step> {
+/// `ahead` is `None` unless all that is ahead of it in its line lets it pass.
+fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>, proof: Option<Proof>) -> Result<Step> {
     let InLine { copy: id, number, .. } = *row;
     // An expiry is signed for good, so it waits for authority time.
     let sent = match dated(s.tx, id.bundle)? {
@@ -230,16 +237,17 @@ fn step(
         Decision::Go(grant)
             if let Some(ahead) = ahead
                 && may_pass(s, ahead, grant)?
+                && let is_unsure = may_be_left_out(s, &sent, grant)
+                && (!is_unsure || latest::proof_for(s, &copy.name, grant, proof)?.is_some())
                 && let Some(seq) = place(s, &sent, id, is_queued, grant)? =>
         {
+            if is_unsure {
+                latest::note_unsure_count(s.tx, grant)?;
+            }
             return note_placed(s, &sent, id, (grant, seq)).map(|()| Step::Placed);
         }
-        Decision::GiveWay(grant)
-            if let Some(answer) =
-                is_unsent.or_else(|| ahead.and_then(|_| latest::is_line_unsent(s, &sent, id, grant))) =>
-        {
-            *is_unsent = Some(answer);
-            return latest::end(s, (&sent, id), (&waiting, grant), answer).map(|()| Step::Ended);
+        Decision::GiveWay(grant) if let Some(proof) = latest::proof_for(s, &copy.name, grant, proof)? => {
+            return latest::end(s, &sent, id, &waiting, proof).map(|()| Step::Ended);
         }
         Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| Step::Ended),
         Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
@@ -254,7 +262,7 @@ fn step(
         }
         Decision::End(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
             change(s, id, |it| it.state = word)?;
-            return step(s, row, ahead, is_unsent);
+            return step(s, row, ahead, proof);
         }
         Decision::Stay(cause) => cause,
         Decision::GiveUp(_) | Decision::End(State::NotMember) if s.lines.has_stale_members => {
@@ -340,16 +348,10 @@ fn decide(
             }
         }
         None if !is_queued => Go(grant),
-        None if copy.is_replaced && !copy.take_back.is_pending() => GiveWay(grant),
+        None if copy.gives_way() => GiveWay(grant),
         // A copy that this store is taking back gets a fence on that grant.
         None if has_expired || copy.take_back.is_pending() => Go(grant),
-        None if waiting.meant_for == Some(grant)
-            && sent.latest.is_none()
-            && !may_have_been_too_old(s.tx, sent)
-            && !may_have_been_passed(s, sent, edge) =>
-        {
-            Go(grant)
-        }
+        None if waiting.meant_for == Some(grant) && !may_be_left_out(s, sent, grant) => Go(grant),
         None => match was_given_up(s, sent, id, grant) {
             None => Stay(Cause::Other),
             // A mark stops the bundle, but whoever left it may have sent it first, or not have known whether a third copy had.
@@ -357,6 +359,13 @@ fn decide(
             Some(false) => Go(grant),
         },
     })
+}
+
+/// Whether another copy of this device can have given the waiting bundle no position on that edge.
+fn may_be_left_out(s: &Sender, sent: &SentBundle, grant: GrantId) -> bool {
+    sent.latest.is_some()
+        || may_have_been_too_old(s.tx, sent)
+        || may_have_been_passed(s, sent, s.directory.edge(grant))
 }
 
 /// Whether another copy of this device can have let later mail pass the order. Under another edition of the grant, it may
@@ -438,8 +447,11 @@ fn next_header(
     .with_urgency(sent.is_urgent)
     .queued_within(sign_in_turn(s.tx, sent, grant)?);
     let header = if needs_word { header.called_late() } else { header };
-    let header = match header.mission.is_some() && header.may_outlast_expiry() {
-        true => header.for_first_member(has_kept_its_turn(s, id, grant)?),
+    let header = match header.may_outlast_expiry() {
+        true => {
+            let is_for_all_copies = sent.mission.is_none() || has_kept_its_turn(s, id, grant)?;
+            header.keeping_its_turn(is_for_all_copies && sent.latest.is_none())
+        }
         false => header,
     };
     Ok(Some((s.edges.position(s.tx, header)?, SealingPublicKey(key))))

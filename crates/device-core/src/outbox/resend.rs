@@ -16,7 +16,7 @@ use super::bundles::{copies_of, save, sent_bundle};
 use super::files::staging;
 use super::queue::{audience_of, floor_to_inherit, follows_revocation};
 use super::{Sender, copies, set_aside};
-use crate::files::listing;
+use crate::files::listing::{self, Listed};
 use crate::records::{self, Basis, CopyId, Joiners, SentBundle, SentCopy, SentFile, SetAside};
 use crate::transaction::Transaction;
 use crate::{Attachment, Draft, Error, Expiry, FileInfo, Recipients, Resend, Result, Sent, State, Unsent};
@@ -176,7 +176,8 @@ pub(crate) fn resend(s: &mut Sender, id: BundleId, terms: Resend, files: &[Attac
     }
     let key = PayloadKey::from_bytes(old.key.ok_or(Error::NOT_KEPT)?);
     let body = s.tx.records.all(&records::bodies().id(&id.0))?.concat();
-    let (payload, _) = listing::split(&key, open(&key, old.envelope_version(), &body)?);
+    let (payload, listed) = listing::split(&key, open(&key, old.envelope_version(), &body)?);
+    let files = &with_lost_ones(s.tx, id, listed, files)?;
     let mission = mission_of(s.tx, &old)?;
     let (copies, names): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
     let to = match &mission {
@@ -197,6 +198,23 @@ pub(crate) fn resend(s: &mut Sender, id: BundleId, terms: Resend, files: &[Attac
     }
     let old = sent_bundle(s.tx, id)?;
     copies::let_go_of_set_aside(s, old).map(|()| sent)
+}
+
+/// Puts those among the files that the bundle has `listed`, and of which a rescue has left nothing whole.
+fn with_lost_ones(
+    tx: &mut Transaction,
+    id: BundleId,
+    listed: Vec<Listed>,
+    kept: &[Attachment],
+) -> Result<Vec<Attachment>> {
+    let (kept_ids, mut all) =
+        (Vec::from_iter(kept_files(tx, id)?.iter().map(|it| it.listed.id)), kept.to_vec());
+    for (index, Listed { info, .. }) in
+        listed.into_iter().enumerate().filter(|(_, it)| !kept_ids.contains(&it.id))
+    {
+        all.insert(index.min(all.len()), Attachment::lost(info, BundleId(tx.entropy.bytes())));
+    }
+    Ok(all)
 }
 
 /// A validity counts anew, and a deadline stays.

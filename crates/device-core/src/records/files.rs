@@ -74,6 +74,9 @@ pub(crate) struct FileCopy {
     /// It was stopped as over the limit, before its course became [`Course::Blocked`].
     #[serde(deserialize_with = "added_later")]
     pub was_refused: bool,
+    /// It has ended with no fence, since its order was stopped for a leaving. Its recipient may have that order all the same.
+    #[serde(deserialize_with = "added_later")]
+    pub is_abandoned: bool,
     /// Its bundle's cancellation awaits an answer. The bundle's record has that.
     #[serde(skip)]
     pub is_paused: bool,

@@ -294,6 +294,8 @@ pub(crate) enum Topic {
     Unanswered,
     /// To keep a mark that it is given up, before later mail passes it.
     MarkPassed,
+    /// Whether another copy of this device has sent anything that waits in the line of this replaced value.
+    Line,
     /// To keep a mark that a later value has replaced it. Only its word waits for that.
     MarkReplaced,
 }
@@ -421,6 +423,12 @@ impl SentCopy {
     /// Whether its position is to be submitted without its body.
     pub(crate) fn is_withdrawn(&self) -> bool {
         self.state != State::Queued || self.take_back.is_pending()
+    }
+
+    /// Whether it waits in its line, and is to end there for a later value.
+    pub(crate) fn gives_way(&self) -> bool {
+        let is_waiting = self.state == State::Queued && matches!(self.stage, Stage::Waiting(_));
+        self.is_replaced && is_waiting && !self.take_back.is_pending()
     }
 
     pub(crate) fn waiting_mut(&mut self) -> Option<&mut Waiting> {

@@ -127,6 +127,10 @@ tables! {
     resent = b"/Y": (u64, BundleId);
     /// By the hash of a key for the latest value and a name: the newest copy that waits in that line.
     latest = b"/l": super::CopyId;
+    /// By the hash of a name, and the bundle's number: the copies in that line that are to give way to later values.
+    replaced = b"/p": (u64, super::CopyId);
+    /// By edge: the newest bundle's number when the edge last gave a position that another copy may have left unused.
+    unsure_count = b"/q": u64;
     /// By the key's hash.
     idempotency = b"y": BundleId;
     /// No copy that has a position and may still come expires before this.

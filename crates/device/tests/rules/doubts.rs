@@ -653,6 +653,37 @@ fn an_undated_bundle_from_before_another_copys_mail_and_one_from_after_it_look_t
     assert_eq!(before, after);
 }
 
+/// truth-1260.
+#[test]
+fn an_undated_value_that_a_backup_sends_behind_its_successor_is_late() {
+    let (authority, mut alice, mut bob, _) = pair();
+    alice.post(&authority);
+    power_on(&mut alice, MINUTE, EPOCH + MINUTE, 2);
+    crate::latest::report(&mut alice, "at 1");
+    let backup = alice.store.snapshot();
+    alice.wait(MINUTE);
+    crate::latest::report(&mut alice, "at 2");
+    alice.connect(&authority, Mode::SendOnly);
+    crate::custodians_word::answer(&mut alice, Default::default());
+    let mut parcels = alice.post_on_link();
+    alice.store = backup;
+    power_on(&mut alice, 5 * MINUTE, EPOCH + 5 * MINUTE, 3);
+    let (second, arrived_at) = (alice.post(&authority), alice.time().0);
+    parcels.extend(second.into_iter().map(|it| match it {
+        Down::Parcel(parcel) => Down::Parcel(pb::Parcel { arrived_at, ..parcel }),
+        other => other,
+    }));
+    bob.wait(6 * MINUTE);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear_all(parcels);
+    let marks = |event| match event {
+        postern_device::Event::Bundle(it) => Some((it.payload, it.late)),
+        _ => None,
+    };
+    let told = Vec::from_iter(bob.events().into_iter().filter_map(marks));
+    assert_eq!(told, [("at 2".into(), false), ("at 1".into(), true)]);
+}
+
 #[test]
 fn an_undated_bundle_from_a_newer_backup_is_maybe_late_behind_those_of_an_older_one() {
     let marks_of = |is_dated: bool| {

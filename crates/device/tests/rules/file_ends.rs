@@ -152,7 +152,7 @@ fn no_piece_leaves_while_a_cancellation_is_pending_and_one_that_comes_too_late_p
     assert_eq!(file_states(&mut alice, sent, "bob"), [FileState::Cancelled]);
 }
 
-fn order_with_a_file() -> (Authority, Phone, Phone, GrantId, Sent) {
+pub(crate) fn order_with_a_file() -> (Authority, Phone, Phone, GrantId, Sent) {
     let (mut authority, mut alice, bob, grant) = pair();
     authority.name_missions(grant, &["ridge"]);
     alice.post(&authority);
@@ -321,6 +321,22 @@ fn a_file_of_which_nothing_comes_keeps_no_room_and_takes_none_that_is_gone() {
     }
     let states = Vec::from_iter(bob.device.files().unwrap().iter().map(|it| it.state));
     assert_eq!(states, [FileState::NoRoom, FileState::Delivered]);
+}
+
+/// file-1201.
+#[test]
+fn a_fenced_file_is_not_called_accepted_while_it_waits_for_a_receipt() {
+    let (authority, mut alice, mut bob, _) = pair();
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(post_without_files(&authority, &mut alice));
+    alice.post(&authority);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.hear(Down::Receipts(bob.receipts()));
+    cancel(&mut alice, sent);
+    answer(&mut alice, vouched(false));
+    let told = alice.device.file_deliveries(sent.id).unwrap().remove(0);
+    assert_eq!((told.state, told.outcome), (FileState::Unknown, None));
 }
 
 #[test]

@@ -178,10 +178,19 @@ fn call(
     budget: Option<u64>,
     awaited: &[pb::Slip],
 ) -> Vec<pb::FileFault> {
+    fences_of_call(authority, phone, budget, awaited).iter().map(pb::Cancel::file_fault).collect()
+}
+
+fn fences_of_call(
+    authority: &Authority,
+    phone: &mut Phone,
+    budget: Option<u64>,
+    awaited: &[pb::Slip],
+) -> Vec<pb::Cancel> {
     phone.restart();
     phone.device.set_budget(budget);
     phone.connect(authority, Mode::Collect);
-    let mut faults = Vec::new();
+    let mut fences = Vec::new();
     while let frames @ [_, ..] = &phone.drain()[..] {
         for frame in frames.iter().cloned() {
             match frame {
@@ -206,7 +215,7 @@ fn call(
                     phone.hear(Down::Verdict(pb::Verdict { request, ..Default::default() }))
                 }
                 Up::Cancel(cancel) => {
-                    faults.push(cancel.file_fault());
+                    fences.push(cancel.clone());
                     phone.hear(Down::CancelAnswer(pb::CancelAnswer {
                         cancel: Some(cancel),
                         ..Default::default()
@@ -217,7 +226,26 @@ fn call(
         }
     }
     phone.set_mode(Mode::Offline);
-    faults
+    fences
+}
+
+/// file-1200.
+#[test]
+fn a_file_that_relays_have_refused_for_a_leaving_is_not_called_damaged() {
+    let (authority, mut alice, mut bob, _, sent) = crate::file_ends::order_with_a_file();
+    let order = post_without_files(&authority, &mut alice);
+    alice.connect(&authority, Mode::SendOnly);
+    let blocked = vec![alice.submits()[0].envelopes[0].ticket];
+    alice.hear(Down::Answers(pb::Answers { blocked, ..Default::default() }));
+    assert_eq!(alice.device.file_deliveries(sent.id).unwrap()[0].state, FileState::Unknown);
+
+    let (left, _) = read(&authority, &mut bob, order);
+    alice.store = alice.store.evident_copy();
+    let [fence] = &fences_of_call(&authority, &mut alice, None, &left.slips)[..] else { panic!("no fence") };
+    assert_eq!(
+        (fence.take_back, fence.is_cancellation, fence.file_fault()),
+        (true, false, pb::FileFault::None)
+    );
 }
 
 #[test]
@@ -482,12 +510,27 @@ fn no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit() {
 /// file-981.
 #[test]
 fn a_bundle_waits_for_the_slip_of_a_file_that_is_declined_meanwhile() {
+    waits_for_the_slip_though(|bob, _| {
+        let number = bob.device.files().unwrap()[0].number;
+        bob.device.remove_file(number).unwrap();
+        bob.poll();
+    });
+}
+
+/// file-1201.
+#[test]
+fn so_it_does_if_the_file_is_cancelled_meanwhile() {
+    waits_for_the_slip_though(|bob, slip| {
+        bob.hear(news_of(slip, pb::FileNews { cancelled: true, ..Default::default() }));
+        assert_eq!(bob.device.files().unwrap()[0].state, FileState::Cancelled);
+    });
+}
+
+fn waits_for_the_slip_though(end_file: impl FnOnce(&mut Phone, &pb::Slip)) {
     let (authority, mut alice, mut bob, grant) = pair();
     send_files(&mut alice, &["bob"], 1, 10);
-    leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
-    let number = bob.device.files().unwrap()[0].number;
-    bob.device.remove_file(number).unwrap();
-    bob.poll();
+    let left = leave(&authority, &mut bob, post_without_files(&authority, &mut alice));
+    end_file(&mut bob, &left.slips[0]);
     let signs_for_bundle = |said: &[Up]| {
         let lists = said.iter().filter_map(|it| if let Up::Acknowledge(it) = it { Some(it) } else { None });
         lists

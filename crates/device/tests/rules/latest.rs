@@ -18,7 +18,7 @@ fn try_report(phone: &mut Phone, to: &str, key: &str, text: &str) -> Result<Sent
     sent
 }
 
-fn report(phone: &mut Phone, text: &str) -> Sent {
+pub(crate) fn report(phone: &mut Phone, text: &str) -> Sent {
     try_report(phone, "bob", "position", text).unwrap()
 }
 
@@ -74,6 +74,45 @@ fn it_is_unknown_where_another_copy_of_the_phone_may_have_sent_it() {
     }
 }
 
+/// truth-1400. The original has replaced the battery's level, and so has sent the position under the edge's first number.
+#[test]
+fn a_number_that_this_store_has_given_to_a_value_hides_no_other_copys_bundle() {
+    for is_replaced_afterwards in [false, true] {
+        let (authority, mut alice, ..) = pair();
+        alice.post(&authority);
+        try_report(&mut alice, "bob", "battery", "low").unwrap();
+        let first = report(&mut alice, "at 1");
+        if is_replaced_afterwards {
+            alice.leaves_marks_to_test = true;
+            alice.connect(&authority, Mode::SendOnly);
+            let sought = |it| if let Up::GiveUps(it) = it { Some(it) } else { None };
+            let mut answer = alice.drain().into_iter().find_map(sought).unwrap();
+            answer.give_ups.truncate(1);
+            alice.hear(Down::GiveUps(answer));
+            alice.set_mode(Mode::Offline);
+            alice.restart();
+            alice.leaves_marks_to_test = false;
+        }
+        report(&mut alice, "at 2");
+        alice.connect(&authority, Mode::SendOnly);
+        answer(&mut alice, with_last_position(1));
+        alice.post_on_link();
+        assert_eq!(alice.state(first), State::Unknown, "{is_replaced_afterwards}");
+    }
+}
+
+#[test]
+fn a_value_behind_one_that_nothing_has_replaced_is_superseded_all_the_same() {
+    let (authority, mut alice, mut bob, _) = pair();
+    try_report(&mut alice, "bob", "battery", "low").unwrap();
+    let [first, _] = ["at 1", "at 2"].map(|it| report(&mut alice, it));
+    alice.connect(&authority, Mode::SendOnly);
+    assert_eq!(answer(&mut alice, with_last_position(0)).len(), 1);
+    let parcels = alice.post_on_link();
+    assert_eq!(alice.state(first), State::Superseded);
+    assert_eq!(read(&mut bob, &authority, parcels), ["low", "at 2"]);
+}
+
 #[test]
 fn a_backup_does_not_send_what_its_original_has_called_superseded() {
     let (authority, mut alice, ..) = pair();
@@ -90,6 +129,7 @@ fn a_backup_does_not_send_what_its_original_has_called_superseded() {
     alice.leaves_marks_to_test = true;
     alice.hear(Down::CancelAnswer(pb::CancelAnswer { cancel: Some(asked), ..with_last_position(0) }));
     let kept = marks(&mut alice).remove(0);
+    assert!(kept.is_for_value);
     assert_eq!(alice.state(first), State::Queued);
 
     alice.restore(backup);

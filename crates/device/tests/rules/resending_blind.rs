@@ -100,7 +100,7 @@ fn a_rescue_tells_of_the_files_that_it_gives_up() {
 
 #[test]
 fn a_rescue_counts_only_the_whole_files_of_an_unsent_bundle() {
-    let (authority, mut alice, _, _) = pair();
+    let (authority, mut alice, mut bob, _) = pair();
     let sent = send_files(&mut alice, &["bob"], 2, 3_000);
     let first = alice.store.keys().unwrap().into_iter().find(|it| it.starts_with(b"#s"));
     rescue(&mut alice, |key| Some(key) == first.as_deref());
@@ -108,7 +108,20 @@ fn a_rescue_counts_only_the_whole_files_of_an_unsent_bundle() {
     assert_eq!(Vec::from_iter(alice.device.unsent().unwrap().into_iter().map(|it| it.files)), [1]);
     alice.post(&authority);
     let again = resend(&mut alice, sent, Resend::default()).unwrap();
-    assert_eq!((alice.state(again), file_states(&mut alice, again, "bob").len()), (State::Queued, 1));
+
+    // Both ends hear of the one that is lost.
+    bob.connect(&authority, Mode::Collect);
+    bob.hear(post_without_files(&authority, &mut alice));
+    alice.connect(&authority, Mode::SendOnly);
+    let fences = crate::custodians_word::answer(&mut alice, crate::custodians_word::vouched(true));
+    alice.restart();
+    alice.post(&authority);
+    let lost = fences.iter().map(|it| (it.file_fault(), &it.bundle));
+    let listed = bob.device.files().unwrap();
+    let states = file_states(&mut alice, again, "bob");
+    let index = states.iter().position(|it| *it == FileState::Damaged).unwrap();
+    assert_eq!((listed.len(), states[1 - index]), (2, FileState::Accepted));
+    assert_eq!(Vec::from_iter(lost), [(postern_wire::pb::FileFault::Damaged, &listed[index].id.to_bytes())]);
 }
 
 #[test]

@@ -73,6 +73,7 @@ struct Note {
     repeat_after: u32,
     is_cancellation: bool,
     is_for_leaving: bool,
+    is_for_value: bool,
     file_fault: i32,
     /// A cancelled bundle's run and sequence number.
     position: (u64, u64),
@@ -85,8 +86,8 @@ struct Note {
 struct Mailbox {
     partition: Partition,
     notes: BTreeMap<Subject, Note>,
-    /// How many of them are on [`NO_GRANT`].
-    give_ups: usize,
+    /// How many of them are on [`NO_GRANT`], by whether they are for replaced values.
+    give_ups: [usize; 2],
     slips: usize,
     /// Where the last slip is durable.
     slips_synced_at: SyncPoint,
@@ -152,6 +153,7 @@ impl Note {
             repeat_after: self.repeat_after,
             is_cancellation: self.is_cancellation,
             is_for_leaving: self.is_for_leaving,
+            is_for_value: self.is_for_value,
             file_fault: self.file_fault,
             run: self.position.0,
             seq: self.position.1,
@@ -227,7 +229,7 @@ impl Notes {
         let blank = || Mailbox {
             partition: new.partition,
             notes: BTreeMap::new(),
-            give_ups: 0,
+            give_ups: [0; 2],
             slips: 0,
             slips_synced_at: SyncPoint::default(),
             holds_receipts: false,
@@ -239,6 +241,7 @@ impl Notes {
             repeat_after: new.repeat_after,
             is_cancellation: new.is_cancellation,
             is_for_leaving: new.is_for_leaving,
+            is_for_value: new.is_for_value,
             file_fault: new.file_fault,
             position: (new.run, new.seq),
             acceptance: new.acceptance[..].into(),
@@ -250,7 +253,10 @@ impl Notes {
         }
         let mailbox = self.mailboxes.entry(device).or_insert_with(blank);
         let old = mailbox.notes.insert(subject, note);
-        mailbox.give_ups += usize::from(old.is_none() && subject.is_give_up());
+        if subject.is_give_up() {
+            mailbox.give_ups[usize::from(new.is_for_value)] += 1;
+            old.iter().for_each(|old| mailbox.give_ups[usize::from(old.is_for_value)] -= 1);
+        }
         mailbox.slips += usize::from(old.is_none() && subject.is_slip());
         old.iter().for_each(|old| old.free(store, subject));
         Ok(())
@@ -312,8 +318,8 @@ impl Notes {
         self.mailboxes.get(&device).map_or(0, |mailbox| counted(mailbox.notes.range(first..=last)).count())
     }
 
-    pub(crate) fn count_give_ups(&self, device: DeviceId) -> usize {
-        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.give_ups)
+    pub(crate) fn count_give_ups(&self, device: DeviceId, are_for_values: bool) -> usize {
+        self.mailboxes.get(&device).map_or(0, |mailbox| mailbox.give_ups[usize::from(are_for_values)])
     }
 
     /// How long the device's mark lasts.
@@ -399,7 +405,7 @@ impl Mailbox {
         mut doomed: impl FnMut(&Note) -> bool,
     ) {
         for (subject, note) in self.notes.extract_if(among, |_, note| doomed(note)) {
-            self.give_ups -= usize::from(subject.is_give_up());
+            self.give_ups[usize::from(note.is_for_value)] -= usize::from(subject.is_give_up());
             self.slips -= usize::from(subject.is_slip());
             note.free(store, subject);
         }

@@ -128,18 +128,18 @@ impl Recording<'_> {
             && asker.is_none_or(|asker| view.takes_from(partition, asker.relay))
             && self.evidence.polls.unsynced.len() < POLLS_MAX;
         let latest = view.gate.time(view.now)?.late + 2 * VALIDITY_MAX;
-        let mut room = GIVE_UPS_MAX.saturating_sub(self.custody.notes().count_give_ups(device));
         for give_up in &mut asked.give_ups {
             let known = self.custody.notes().give_up(device, BundleId::parse(&give_up.mark).ok()?);
-            give_up.is_kept = known.is_some() || give_up.until > 0 && room > 0;
+            let has_room = self.custody.notes().count_give_ups(device, give_up.is_for_value) < GIVE_UPS_MAX;
+            give_up.is_kept = known.is_some() || give_up.until > 0 && has_room;
             if give_up.is_kept && give_up.until > 0 {
-                room -= usize::from(known.is_none());
                 let note = pb::Note {
                     device: device.to_bytes(),
                     partition,
                     until: known.unwrap_or(Time(give_up.until).min(latest)).0,
                     grant: NO_GRANT.to_bytes(),
                     bundle: give_up.mark.clone(),
+                    is_for_value: give_up.is_for_value,
                     ..Default::default()
                 };
                 can_vote &= self.custody.keep_note(&note).ok()?;

@@ -455,9 +455,17 @@ fn two_custodians_answer_for_one_that_is_written_off_once_it_has_no_lease() {
 
 /// Whether each is kept, if there is an answer. `until` 0 only asks.
 fn give_up(rig: &mut Rig, relay: usize, marks: std::ops::Range<u128>, until: u64) -> Option<Vec<bool>> {
+    leave_marks(rig, relay, marks, pb::GiveUp { until, ..Default::default() })
+}
+
+fn leave_marks(
+    rig: &mut Rig,
+    relay: usize,
+    marks: std::ops::Range<u128>,
+    terms: pb::GiveUp,
+) -> Option<Vec<bool>> {
     let sender = rig.connect(relay, SENDER);
-    let give_up =
-        |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), until, ..Default::default() };
+    let give_up = |mark: u128| pb::GiveUp { mark: mark.to_be_bytes().to_vec().into(), ..terms };
     rig.send(
         sender,
         FromDevice::GiveUps(pb::GiveUps { give_ups: marks.map(give_up).collect(), slips: None }),
@@ -496,6 +504,19 @@ fn a_device_can_give_up_only_so_much() {
         assert_eq!(give_up(&mut rig, 0, first..first + 50, until), Some(vec![true; 50]));
     }
     assert_eq!(give_up(&mut rig, 0, limit - 1..limit + 1, until), Some(vec![true, false]));
+}
+
+#[test]
+fn replaced_values_leave_the_room_for_cancellations() {
+    let mut rig = Rig::new();
+    let (until, limit) = (rig.start.0 + 3_600_000, postern_wire::limits::GIVE_UPS_MAX as u128);
+    let value = || pb::GiveUp { until, is_for_value: true, ..Default::default() };
+    for first in (0..limit).step_by(50) {
+        assert_eq!(leave_marks(&mut rig, 0, first..first + 50, value()), Some(vec![true; 50]));
+    }
+    (0..3).for_each(|relay| restart(&mut rig, relay));
+    assert_eq!(leave_marks(&mut rig, 0, limit..limit + 1, value()), Some(vec![false]));
+    assert_eq!(give_up(&mut rig, 0, limit..limit + 1, until), Some(vec![true]));
 }
 
 #[test]

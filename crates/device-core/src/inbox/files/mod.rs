@@ -275,7 +275,10 @@ impl ReceivedFiles {
         self.keep_receipt(tx, number, &file.whole(), skip)?;
         // A power cut can take this receipt and leave the bundle's. Only the slip then leads a restored device to the file.
         let is_owed = self.stored.unkept_slips.get(&number).is_some_and(|it| !it.is_amendment);
-        if is_owed && matches!(file.shown.state, FileState::Delivered | FileState::Declined) {
+        // Its sender learns of these ends by itself, and waits for the receipt after any other.
+        let is_known_to_sender =
+            matches!(file.shown.state, FileState::Expired | FileState::Withheld | FileState::NotMember);
+        if is_owed && !is_known_to_sender {
             tx.records.put(&records::signed_files().number(number), file)?;
         } else {
             self.forget_slip(tx, number)?;
@@ -376,6 +379,13 @@ impl Inbox {
         }
         // A receipt frees the slip, from which a standby would learn of an end that nobody has dealt with.
         if tx.signs_late() && state != FileState::Declined {
+            // Custodians that have restarted cannot tell its sender. A receipt for all but the last piece can, and frees no slip.
+            if state == FileState::OverLimit && file.shown.info.pieces() > 1 {
+                let most = Prefix { pieces: file.shown.info.pieces() - 1, ..file.whole() };
+                // The file's own number is for the receipt that follows its removal.
+                tx.counters.files += 1;
+                self.files.keep_receipt(tx, tx.counters.files, &most, Some(SkipReason::Declined))?;
+            }
             self.files.note_unsigned(tx, number, file.lane.other_lane())
         } else {
             self.files.sign_off(tx, &file)

@@ -300,6 +300,8 @@ impl Edges {
             }
             let sent = sent_bundle(tx, entry.copy.bundle)?;
             let header = amend(Header { version: sent.envelope_version(), ..*old.header() }, &sent.dates);
+            let is_undated_value = sent.latest.is_some() && header.may_outlast_expiry();
+            let header = if is_undated_value { header.keeping_its_turn(false) } else { header };
             let in_run = self.position_in_run(tx.now, header).filter(|_| entry.seq > first);
             let header = in_run.map_or_else(|| self.position_in_new_run(tx, header, &bundles), Ok)?;
             let envelope = envelop(tx, directory, header, sent.key_if(old.wrapped_key().is_some())?);

@@ -70,6 +70,11 @@ impl Topic {
     fn is_urgent(self) -> bool {
         self.is_mark() && self != Self::MarkReplaced || self == Self::TakeBack
     }
+
+    /// The question about a line does not have to be answered, but mail waits for it a while.
+    fn goes_first(self) -> bool {
+        self.is_urgent() || self == Self::Line
+    }
 }
 
 /// The order of the line: how often it was asked in vain, whether it can wait, when an earlier link had no answer, and
@@ -166,7 +171,7 @@ impl Asker {
                 self.forget(subject);
                 continue;
             } else if self.flights.len() + asked.len() >= IN_FLIGHT + self.earned
-                || (only_urgent || uplink.is_reserved()) && !topic.is_urgent()
+                || (only_urgent || uplink.is_reserved()) && !topic.goes_first()
                 || !uplink.scheduler.admits(Source::Questions, topic.exchange_bytes())
             {
                 break;
@@ -332,7 +337,7 @@ impl Asker {
         let silences =
             attempt.silences + if subject.topic == Topic::Unanswered { SILENCES_AWAITED } else { 0 };
         let turn = marks::is_for_memo(subject.topic).then_some((subject.number, subject.copy));
-        let rank = (silences, !subject.topic.is_urgent(), s.questions.silent_at(subject), turn, subject);
+        let rank = (silences, !subject.topic.goes_first(), s.questions.silent_at(subject), turn, subject);
         self.line.insert(*attempt.rank.insert(rank));
     }
 
@@ -391,7 +396,7 @@ impl Asker {
             questions.is_open(*subject)
                 && match subject.topic {
                     Topic::TakeBack => silences < SILENCES_AWAITED,
-                    Topic::Vouch | Topic::Overdue => silences == 0,
+                    Topic::Vouch | Topic::Overdue | Topic::Line => silences == 0,
                     Topic::Unanswered => !self.has_met_silence,
                     _ => false,
                 }

@@ -107,8 +107,8 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { topic, copy: id, .. }: Su
         Topic::MarkJoiners | Topic::SeekJoiners => joiners_mark(s.tx, id.bundle),
         _ => mark(s.tx, id.bundle, &copy.name),
     };
-    let mark = mark.to_vec().into();
-    Ok(Wording::Ask(Question::Mark(pb::GiveUp { mark, until, ..Default::default() })))
+    let (mark, is_for_value) = (mark.to_vec().into(), topic == Topic::MarkReplaced);
+    Ok(Wording::Ask(Question::Mark(pb::GiveUp { mark, until, is_for_value, ..Default::default() })))
 }
 
 /// Returns false for a cancellation's mark that is to be offered again, since the custodians had no room.

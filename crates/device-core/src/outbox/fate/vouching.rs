@@ -22,6 +22,7 @@ use crate::outbox::bundles::sent_bundle;
 use crate::outbox::copies::{self, change, or_unknown, settle};
 use crate::outbox::custody::settle_ended;
 use crate::outbox::edges::{entries, entry_key};
+use crate::outbox::placing::place_proven;
 use crate::outbox::queue::{earliest_date, is_too_old, may_follow_revocation, may_have_been_carried};
 use crate::records::{self, CopyId, SentBundle, SentCopy, Stage, Subject, Topic, Waiting};
 use crate::{Result, State};
@@ -95,7 +96,7 @@ pub(super) fn word(s: &mut Sender, subject @ Subject { copy: id, topic, .. }: Su
     if let Some(earliest) = earliest_date(s.tx, &sent).filter(|_| !take_back) {
         asked.expired_and_queued_after = Some(earliest.0);
     }
-    let is_for_line = copy.is_replaced && !take_back && !s.directory.has_ended(grant);
+    let is_for_line = topic == Topic::Line;
     if is_for_line || matches!(sent.dates.basis, records::Basis::Undated(..)) {
         // Its own expiry is a guess or beside the point, and custodians say nothing of what could yet be released.
         asked.expires_at = asked.expires_at.min(s.passed().before(RECENT).0);
@@ -163,8 +164,14 @@ fn asked_from(asked: &pb::Cancel) -> u64 {
 }
 
 fn conclude(s: &mut Sender, subject @ Subject { copy: id, .. }: Subject, never_handed: bool) -> Result<()> {
+    let memo = s.questions.memo(subject);
     s.questions.note_answer(subject, never_handed);
     let Some(copy) = copies::find(s, id)? else { return Ok(()) };
+    if let (Topic::Line, Some(memo)) = (subject.topic, memo) {
+        let is_number_unused = never_handed && s.questions.shows_other_copy(subject) == Some(false);
+        s.questions.close(subject);
+        return place_proven(s, &copy.name, memo.grant, is_number_unused);
+    }
     let is_undecided = copy.is_open() || copy.state == State::Unknown;
     let or = |word| if never_handed { word } else { State::Unknown };
     match copy.stage {

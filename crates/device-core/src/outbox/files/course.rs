@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use postern_wire::GrantId;
 use postern_wire::limits::FILE_RECIPIENTS_MAX;
 
-use super::{add, change, end};
+use super::{abandon, add, change, end};
 use crate::outbox::edges::entry_key;
 use crate::outbox::{Sender, copies};
 use crate::records::{Caveat, CopyId, Course, FileCopyId, Passage, SentBundle, SentCopy, Stage, TakeBack};
@@ -70,7 +70,7 @@ pub(in crate::outbox) fn follow_bundle(
         if is_passed_over(s, sent, [before, copy])
             && s.files.open.get(&id).is_some_and(|it| it.course == Course::Going)
         {
-            end(s, id, FileState::Unknown)?;
+            abandon(s, id)?;
         }
         steer(s, id, Cue::of(copy, before.take_back.is_pending() && copy.take_back == TakeBack::No))?;
     }

@@ -128,6 +128,7 @@ impl FileCopy {
             course: Course::Going,
             unconfirmed: 0,
             was_refused: false,
+            is_abandoned: false,
             is_paused: false,
         }
     }
@@ -155,6 +156,8 @@ impl FileCopy {
             Course::Ended(state, outcome) => (state, Some(outcome)),
             NOT_TAKEN => (FileState::Unsupported, None),
             _ if self.stored() < self.pieces => (FileState::Queued, None),
+            // It is fenced, so it will not come unless it has come.
+            Course::Blocked => (FileState::Unknown, None),
             // Only a recipient that reads the bundle asks for the file. A receipt can still tell of both.
             _ if tx.records.find(&self.id.copy.key())?.is_some_and(|it| it.state == State::Unknown) => {
                 (FileState::Unknown, None)
@@ -295,6 +298,13 @@ fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
     })
 }
 
+/// For a copy whose order is stopped for a leaving. A fence could destroy what another copy of this device has sent, so it
+/// gets one only as an [orphan](orphans).
+fn abandon(s: &mut Sender, id: FileCopyId) -> Result<()> {
+    change(s, id, |it| it.is_abandoned = true)?;
+    end(s, id, FileState::Unknown)
+}
+
 /// Gives up on the copies that had expired by then, and forgets the files that have outlasted their bundles.
 pub(super) fn sweep(s: &mut Sender, expired_by: Time) -> Result<()> {
     let overdue = s.files.open.under_way().filter(|(_, passage)| passage.latest_expiry <= expired_by);
@@ -318,7 +328,11 @@ fn forget_if_told(s: &mut Sender, bundle: BundleId) -> Result<()> {
         let Course::Ended(_, number) = copy.course else { return Ok(()) };
         let is_recent =
             copy.passage.is_some_and(|it| it.expires_at + 2 * s.tx.config.remember_sent > s.passed());
-        if is_recent && s.tx.records.find(&records::file_outcomes().number(number))?.is_some() {
+        let may_be_awaited =
+            copy.is_abandoned && copy.passage.is_some_and(|it| it.latest_expiry > s.passed());
+        if may_be_awaited
+            || is_recent && s.tx.records.find(&records::file_outcomes().number(number))?.is_some()
+        {
             return Ok(());
         }
         outcomes.push(number);

@@ -1,6 +1,7 @@
 //! A sender that is restored between a bundle and its files has lost their pieces, and knows nothing of them. A relay
 //! names such an *orphan*, since its recipient waits for it. It is fenced as damaged, which tells the recipient, once
 //! two whole custodians lack the same piece. One that they have between them was accepted, and is left alone.
+//! The same ends a file that was abandoned for a leaving, if its order has arrived after all.
 //!
 //! Relays name them only on the edges to which a sender turns. So it turns to all of them once its store has been
 //! copied. A recipient may read of the file only later, so it does that again after ever longer pauses. They stop
@@ -309,16 +310,20 @@ pub(super) fn outdate_backups(tx: &mut Transaction) -> Result<()> {
 }
 
 impl Orphan {
-    /// Its recipient has forgotten a file that it had signed for, and is to hear that, not that the file was never whole.
-    fn fault(&self, tx: &mut Transaction) -> Result<pb::FileFault> {
+    /// What its recipient is to hear. `None` stands for a leaving. A file is damaged only if this store knows no better.
+    fn fault(&self, tx: &mut Transaction) -> Result<Option<pb::FileFault>> {
         let sent = tx.records.all(&records::sent_files())?.into_iter().find(|it| it.listed.id == self.file);
-        let Some(sent) = sent else { return Ok(pb::FileFault::Damaged) };
-        let is_collected = |copy: &FileCopy| {
-            copy.passage.is_some_and(|it| it.grant == self.lane.other_lane())
-                && matches!(copy.course, Course::Ended(FileState::Delivered | FileState::Declined, _))
-        };
-        let copies = tx.records.all(&records::file_copies().id(&sent.bundle.0).number(sent.index))?;
-        Ok(if copies.iter().any(is_collected) { pb::FileFault::Collected } else { pb::FileFault::Damaged })
+        let Some(sent) = sent else { return Ok(Some(pb::FileFault::Damaged)) };
+        let mut copies = tx.records.all(&records::file_copies().id(&sent.bundle.0).number(sent.index))?;
+        copies.retain(|copy| copy.passage.is_some_and(|it| it.grant == self.lane.other_lane()));
+        Ok(match copies.first() {
+            // Its recipient has forgotten a file that it had signed for.
+            Some(FileCopy {
+                course: Course::Ended(FileState::Delivered | FileState::Declined, _), ..
+            }) => Some(pb::FileFault::Collected),
+            Some(FileCopy { is_abandoned: true, .. }) => None,
+            _ => Some(pb::FileFault::Damaged),
+        })
     }
 
     fn question(&self, tx: &mut Transaction, run: u64, request: u32, is_budgeted: bool) -> Result<Kind> {
@@ -334,6 +339,7 @@ impl Orphan {
                 ..Default::default()
             }));
         }
+        let fault = self.fault(tx)?;
         Ok(Kind::Cancel(pb::Cancel {
             grant: lane,
             run,
@@ -342,9 +348,9 @@ impl Orphan {
             expires_at: self.expires_at.0,
             expired_and_queued_after: Some(0),
             take_back: true,
-            is_cancellation: true,
+            is_cancellation: fault.is_some(),
             is_budgeted,
-            file_fault: self.fault(tx)?.into(),
+            file_fault: fault.unwrap_or_default().into(),
             ..Default::default()
         }))
     }

@@ -68,10 +68,12 @@ pub(crate) fn discard_all(tx: &mut Transaction, attacher: Attacher) -> Result<()
 
 pub(in crate::outbox) fn give_to(tx: &mut Transaction, bundle: BundleId, files: &[Attachment]) -> Result<()> {
     super::orphans::outdate_backups(tx)?;
-    for (index, Attachment { staging, listed }) in (0..).zip(files) {
-        take(tx, staging.0)?.filter(|it| it.pieces == listed.info.pieces()).ok_or(GONE)?;
-        let file =
-            SentFile { bundle, index, listed: listed.clone(), staging: Some(staging.0), has_left: false };
+    for (index, file @ Attachment { staging, listed }) in (0..).zip(files) {
+        let staging = (!file.is_lost()).then_some(staging.0);
+        if let Some(staging) = staging {
+            take(tx, staging)?.filter(|it| it.pieces == listed.info.pieces()).ok_or(GONE)?;
+        }
+        let file = SentFile { bundle, index, listed: listed.clone(), staging, has_left: false };
         tx.records.put(&records::sent_files().id(&bundle.0).number(index), &file)?;
     }
     Ok(())

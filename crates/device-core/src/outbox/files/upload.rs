@@ -10,7 +10,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{AttachedFile, BootTime, BundleId, Header, Place, chunk_count};
 
 use super::course::stop;
-use super::{SentFiles, change, end};
+use super::{SentFiles, abandon, change};
 use crate::outbox::Sender;
 use crate::outbox::bundles::envelop_on;
 use crate::outbox::rota::Rota;
@@ -313,7 +313,7 @@ impl Uploader {
     pub(crate) fn take_blocks(&mut self, s: &mut Sender, tickets: &[u64]) -> Result<()> {
         for Ticket { copy, .. } in tickets.iter().filter_map(|it| self.tickets.get(it)) {
             if s.files.open.get(copy).is_some_and(FileCopy::is_uploading) {
-                end(s, *copy, FileState::Unknown)?;
+                abandon(s, *copy)?;
             }
         }
         Ok(())

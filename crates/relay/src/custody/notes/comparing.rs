@@ -25,7 +25,8 @@ fn deal(notes: Vec<pb::Note>, count: usize) -> Vec<Vec<pb::Note>> {
 
 fn digest(heap: &[pb::Note]) -> Bytes {
     let encode = |note: &pb::Note| {
-        pb::Note { run: 0, seq: 0, is_for_leaving: false, ..note.clone() }.encode_length_delimited_to_vec()
+        pb::Note { run: 0, seq: 0, is_for_leaving: false, is_for_value: false, ..note.clone() }
+            .encode_length_delimited_to_vec()
     };
     let encoded: Vec<u8> = heap.iter().flat_map(encode).collect();
     Bytes::copy_from_slice(&Hash::of(&[&encoded]).first_half())
