@@ -14,10 +14,11 @@ pub(crate) const LEASE: Micros = 10_000_000;
 /// One bundle on this edge. Each time is that of the first such line, or `NEVER`.
 pub(crate) struct Parcel<'a> {
     pub(crate) sent: &'a Sent,
-    /// Each copy of its sender decides for itself whether it goes. It is an order for a late joiner, which a restored
-    /// backup held without her, or a backup held it and a later value has replaced it.
-    pub(crate) may_be_left_out: bool,
-    pub(crate) replaced_at: Micros,
+    /// An order for a late joiner, which a restored backup held without her. Each copy of its sender then
+    /// decides for itself whether she gets it.
+    pub(crate) may_be_for_others: bool,
+    /// When a later value has replaced it in a copy of its sender that has never sent it.
+    pub(crate) replacements: Vec<Micros>,
     pub(crate) repeated_at: Micros,
     pub(crate) accepted_at: Micros,
     pub(crate) refused_at: Micros,
@@ -302,8 +303,8 @@ impl<'a> Parcel<'a> {
             run_of(&context.records.answers, (sent.ends.1, sent.id), |answer| (answer.to, answer.id));
         let mut parcel = Self {
             sent,
-            may_be_left_out: false,
-            replaced_at: NEVER,
+            may_be_for_others: false,
+            replacements: Vec::new(),
             repeated_at: NEVER,
             accepted_at: NEVER,
             refused_at: NEVER,
@@ -327,8 +328,7 @@ impl<'a> Parcel<'a> {
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
                 Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
                 Word::Repeated => parcel.repeated_at = parcel.repeated_at.min(answer.at),
-                Word::Replaced => parcel.replaced_at = parcel.replaced_at.min(answer.at),
-                Word::Addressed | Word::MetStaleRelay => {}
+                Word::Addressed | Word::MetStaleRelay | Word::Replaced | Word::Offered => {}
                 word => parcel.told = Some(word),
             }
             if answer.word == Word::Cancelled {
@@ -337,9 +337,12 @@ impl<'a> Parcel<'a> {
         }
         let sender = &context.timeline.devices[sent.ends.0 as usize];
         let mut addressed = answers.iter().filter(|it| it.word == Word::Addressed).map(|it| sent.at..it.at);
-        parcel.may_be_left_out = addressed
-            .any(|wait| sender.restores.iter().any(|it| wait.contains(&it.snapshot)))
-            || parcel.replaced_at != NEVER && sender.restored_with(sent.at, NEVER);
+        parcel.may_be_for_others =
+            addressed.any(|wait| sender.restores.iter().any(|it| wait.contains(&it.snapshot)));
+        let times = |word| answers.iter().filter(move |it| it.word == word).map(|it| it.at);
+        let has_sent = |at| times(Word::Offered).any(|offered| sender.has_done_both(offered, at));
+        parcel.replacements =
+            times(Word::Replaced).filter(|at| sender.remembers(sent.at, *at) && !has_sent(*at)).collect();
         // It says "unknown" where another copy may have sent what has expired.
         let is_over = |at: Micros| sent.expires_at <= at + context.clock_error + context.expiry_margin;
         let ends = answers.iter().filter(|answer| match answer.word {

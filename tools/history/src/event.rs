@@ -195,7 +195,13 @@ pub enum Event<S = String> {
         id: S,
         expires_at: Micros,
     },
-    /// Extra: before the bundle was accepted, its sender queued another with the same key for the latest value.
+    /// Extra: a bundle with a key for the latest value has left its sender.
+    Offered {
+        at: Micros,
+        id: S,
+        to: S,
+    },
+    /// Extra: its sender has queued another with the same key. That replaces it only if it has not left.
     Replaced {
         at: Micros,
         id: S,
@@ -325,6 +331,7 @@ impl<S> Event<S> {
                 | Self::Searched { .. }
                 | Self::Dated { .. }
                 | Self::Undatable { .. }
+                | Self::Offered { .. }
                 | Self::Replaced { .. }
                 | Self::Unwatched { .. }
                 | Self::SuspendAsked { .. }

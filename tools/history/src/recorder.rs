@@ -188,6 +188,7 @@ impl<'a> Recorder<'a> {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
             Event::Dated { id, .. } => self.records.dated.push(Id::of(id.as_ref())),
+            Event::Offered { at, id, to } => self.answer(*at, id, to, Word::Offered),
             Event::Replaced { at, id, to } => self.answer(*at, id, to, Word::Replaced),
             Event::Undatable { at, id } => {
                 self.records.facts.push((*at, Fact::Undatable(Id::of(id.as_ref()))))

@@ -44,6 +44,8 @@ pub(crate) enum Word {
     Repeated,
     /// Also said by the sender: a later bundle has its key.
     Replaced,
+    /// Such a bundle has left its sender.
+    Offered,
     Cancelled,
     /// An order has ended, since one end had left its mission.
     NotMember,

@@ -131,6 +131,11 @@ impl Device {
         did_at <= at
     }
 
+    /// Whether one copy of it did what it did at both times.
+    pub(crate) fn has_done_both(&self, one: Micros, other: Micros) -> bool {
+        self.remembers(one.min(other), one.max(other))
+    }
+
     /// Since when it had surely not been connected by that time. `None` if it may have been just then.
     pub(crate) fn left_before(&self, by: Micros) -> Option<Micros> {
         let (at, is_online) = self.presence.iter().rfind(|(at, _)| *at <= by).copied().unwrap_or_default();

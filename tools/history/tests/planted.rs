@@ -753,6 +753,18 @@ fn a_superseded_bundle_leaves_no_gap_has_a_successor_and_never_comes() {
 }
 
 #[test]
+fn a_value_that_has_left_is_not_replaced() {
+    let line = |story: Story, kind, at| story.line(kind, at, json!({"id": "x", "to": "b"}));
+    let breaks_order = |story: Story| {
+        let story = line(story.sent(11.0, "y", FAR), "replaced", 11.0).got(20.0, "y").settled();
+        check_events(&story.0, &Options::default()).broken().any(|it| it.check.starts_with("P5"))
+    };
+    let queued = || Story::new().queued(10.0, "x", FAR);
+    assert!(!breaks_order(queued()));
+    assert!(breaks_order(line(queued(), "offered", 10.5)));
+}
+
+#[test]
 fn a_history_with_nothing_to_check_fails() {
     assert!(!check_events(&Story(Vec::new()).grant(0.0, FAR).settled().0, &Options::default()).passed());
 }

@@ -127,7 +127,7 @@ impl World {
         let mut recipient = self.observer.device_ids.keys().copied().filter(|it| self.name(*it) == name);
         self.may_have_expired(bundle)
             || self.was_asked_to_cancel(bundle, name)
-            || self.observer.replaced.contains(&(bundle, name.into()))
+            || self.may_be_replaced(bundle, name) && Cause::AtServers.has_struck(&trace::counted())
             || self.is_order(bundle)
             || self.was_restored(sender)
             || recipient.any(|it| self.was_restored(it) || self.was_ever_revoked(sender, it))

@@ -63,6 +63,11 @@ pub(crate) fn count(name: &'static str) {
     RUN.with_borrow_mut(|run| *run.counts.entry(name).or_default() += 1);
 }
 
+/// What has been [counted](count) so far.
+pub(crate) fn counted() -> Counters {
+    RUN.with_borrow(|run| run.counts.iter().map(|(name, count)| (format!("sim: {name}"), *count)).collect())
+}
+
 pub(crate) fn time(name: &'static str, took: Micros) {
     RUN.with_borrow_mut(|run| run.timings.entry(name).or_default().push(took));
 }

@@ -95,22 +95,19 @@ fn has_forgotten_turn(edge: &Edge, parcel: &Parcel, now: Micros) -> bool {
 fn what_has_no_line_is_marked(edge: &Edge, has_repeats: bool, finding: &mut Finding) {
     let doubt = edge.context.clock_error + super::SENDERS_CLOCK_ERROR;
     let honest_until = edge.recipient.hostile_since.unwrap_or(NEVER);
+    let may_be_left_out = |it: &Parcel| it.may_be_for_others || !it.replacements.is_empty();
     let is_later = |order: &Parcel, other: &Parcel| {
         let is_repeat = order.is_repeat() || other.is_repeat();
         // One copy of the sender knows which it had first.
         let is_known = is_repeat && edge.sender.remembers(order.sent.at, other.sent.at);
-        (is_repeat || order.may_be_left_out)
+        (is_repeat || may_be_left_out(order))
             && order.sent.at + if is_known { 0 } else { doubt } < other.sent.at
     };
     for (index, delivery) in edge.deliveries.iter().enumerate().take_while(|(_, it)| it.at < honest_until) {
-        // Where its sender could not date a bundle, the recipient cannot know which of two is the later.
-        let is_marked = delivery.late
-            || delivery.maybe_late && edge.context.timeline.undatable.contains_key(&delivery.id);
-        let Some(order) =
-            edge.parcel(delivery.id).filter(|it| !is_marked && (has_repeats || it.may_be_left_out))
-        else {
-            continue;
-        };
+        // Where its sender could not date a bundle, the recipient cannot know whether a repeat is later.
+        let may_doubt = delivery.maybe_late && edge.context.timeline.undatable.contains_key(&delivery.id);
+        let is_owed = |it: &&Parcel| !delivery.late && (may_be_left_out(it) || has_repeats && !may_doubt);
+        let Some(order) = edge.parcel(delivery.id).filter(is_owed) else { continue };
         let remembered =
             edge.deliveries[..index].iter().filter(|it| edge.recipient.remembers(it.at, delivery.at));
         let mut earlier = remembered.filter_map(|it| edge.parcel(it.id));
@@ -170,8 +167,11 @@ fn parents(edge: &Edge) -> Vec<Option<usize>> {
         let precedes = |earlier: &Parcel| {
             // In a backup it may have had no position yet, and ended before it got a second one.
             let given_up = earlier.given_up_at < parcel.delivered_at;
-            let is_in_line = !earlier.may_be_left_out && !earlier.is_repeat() && !parcel.is_repeat();
-            !given_up && is_in_line && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
+            let is_in_line = !earlier.may_be_for_others && !earlier.is_repeat() && !parcel.is_repeat();
+            // Only the copy of the sender that has replaced a value may send other mail without it.
+            let is_replaced = (earlier.replacements.iter())
+                .any(|at| *at < parcel.delivered_at && edge.sender.has_done_both(*at, parcel.sent.at));
+            !given_up && !is_replaced && is_in_line && edge.sender.remembers(earlier.sent.at, parcel.sent.at)
         };
         parents.push(edge.parcels[..index].iter().rposition(precedes));
     }
@@ -192,7 +192,6 @@ fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
         edge.may_be_stopped(parcel, at) && edge.sender.forgot(parcel.sent.at, NEVER);
     let may_be_refused = parcel.refused_at != NEVER
         || may_be_too_old && edge.sender.hostile_since.is_some()
-        || parcel.replaced_at != NEVER
         || is_stopped_and_forgotten;
     (parcel.is_accepted() && !is_placed_later || !may_be_refused) && !edge.may_be_purged(parcel, at)
 }

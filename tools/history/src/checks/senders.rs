@@ -65,7 +65,7 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
         Word::Superseded if has_come || parcel.is_accepted() => {
             Some("has left its sender, who called it superseded")
         }
-        Word::Superseded if parcel.replaced_at > by => {
+        Word::Superseded if parcel.replacements.iter().all(|at| *at > by) => {
             Some("was called superseded, but no later bundle had its key")
         }
         Word::Doubted if is_backups_word_for_dead(edge, parcel, answer.at) => None,

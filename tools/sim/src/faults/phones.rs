@@ -137,8 +137,7 @@ pub(super) fn damage_store(world: &mut World) -> bool {
     let Some(unsent) = world.unsent(host).filter(|_| !lost.contains(&b'B')) else { return true };
     for queued in outbox.iter().filter(|it| it.state == State::Queued) {
         let (id, to) = (queued.sent.id, &queued.to);
-        let is_unwanted =
-            world.cancellations.was_asked(id) || world.observer.replaced.contains(&(id, to.clone()));
+        let is_unwanted = world.cancellations.was_asked(id) || world.may_be_replaced(id, to);
         if !is_unwanted && !unsent.iter().any(|it| (it.id, &it.to) == (id, to)) {
             world.fail("rescue", format!("{id} for {to} could be read, and is not kept"));
         }

@@ -7,7 +7,7 @@ use postern_history::{Event, URGENT_LANE};
 use postern_wire::limits::CHUNK_PLAIN_BYTES;
 use postern_wire::{BootTime, BundleId, Hash, Time};
 
-use crate::clock::{MS, Micros, unix};
+use crate::clock::{MS, Micros};
 use crate::trace;
 use crate::world::World;
 use crate::world::files::attach;
@@ -151,21 +151,6 @@ impl World {
             Err(error) => self.fail("device", format!("{} cannot send: {error}", self.name(host))),
         }
         None
-    }
-
-    /// Records which copies a new value may replace. An order can get copies for anyone.
-    fn note_value(&mut self, host: HostId, key: &'static str, id: BundleId) {
-        let earlier = self.observer.values.entry((host, key)).or_default().clone();
-        let everyone = Vec::from_iter(self.phones().into_iter().map(|it| self.name(it)));
-        let names = if self.is_order(id) { everyone } else { self.recipients(host, id) };
-        for (old, to) in earlier.into_iter().flat_map(|old| names.iter().map(move |to| (old, to.clone()))) {
-            // A backup knows of no acceptance since it was taken.
-            let may_wait = self.was_restored(host) || !self.observer.accepted.contains(&(old, to.clone()));
-            if may_wait && self.observer.replaced.insert((old, to.clone())) {
-                self.observer.record(Event::Replaced { at: unix(self.now()), id: old.to_string(), to });
-            }
-        }
-        self.observer.values.entry((host, key)).or_default().push(id);
     }
 
     pub(super) fn record_sent(

@@ -37,6 +37,8 @@ pub(crate) struct Files {
     are_due: bool,
     /// By bundle: its files' ids and hashes.
     sent: IdMap<BundleId, Vec<(BundleId, Hash)>>,
+    /// Those that a damaged store had lost when their bundles were sent again.
+    lost: IdSet<BundleId>,
     /// By a piece's id: its file's.
     pieces: IdMap<BundleId, BundleId>,
     /// Each by file and recipient. `missed` has those of which a sender was told that they never come whole.
@@ -71,6 +73,7 @@ impl Files {
             last_handed,
             accepted,
             are_due: false,
+            lost: IdSet::default(),
             delivered,
             evident_copies: IdSet::default(),
             ended,
@@ -109,12 +112,24 @@ impl Files {
         self.sent.extend((!files.is_empty()).then_some((bundle, files)));
     }
 
-    /// Whether the contents are those of the bundle's files, in their order. A damaged store may lack some.
-    pub(super) fn are_those_of(&self, bundle: BundleId, contents: &[Vec<u8>], may_lack_some: bool) -> bool {
-        let sent = self.sent.get(&bundle).map_or(&[][..], Vec::as_slice);
-        let mut hashes = sent.iter().map(|(_, hash)| *hash);
-        contents.iter().all(|content| hashes.any(|hash| hash == Hash::of(&[content])))
-            && (may_lack_some || contents.len() == sent.len())
+    /// Returns whether the contents are those of the first bundle's files, in their order. A damaged store may lack some.
+    /// The new bundle lists those too, under ids that no relay learns with a piece.
+    pub(super) fn note_resent(
+        &mut self,
+        [first, new]: [BundleId; 2],
+        (ids, contents): (&[BundleId], &[Vec<u8>]),
+        may_lack_some: bool,
+    ) -> bool {
+        let mut kept = ids.iter().zip(contents).map(|(id, content)| (*id, Hash::of(&[content]))).peekable();
+        let mut files = self.sent.get(&first).cloned().unwrap_or_default();
+        for (id, hash) in &mut files {
+            *id =
+                kept.next_if(|(_, it)| it == hash).map_or_else(|| BundleId(self.dice.bytes()), |(id, _)| id);
+            self.lost.extend((!ids.contains(id)).then_some(*id));
+        }
+        let is_whole = contents.len() == files.len();
+        self.sent.extend((!files.is_empty()).then_some((new, files)));
+        kept.next().is_none() && (may_lack_some || is_whole)
     }
 
     fn listed(&self, bundle: BundleId, index: u16) -> (BundleId, Hash) {
@@ -276,7 +291,7 @@ impl World {
             FileState::Delivered => self.files.last_handed.contains(&copy),
             FileState::Declined => self.files.declined.contains(&copy),
             FileState::Unknown | FileState::Unsent => true,
-            FileState::Damaged => self.restores(host) > 1,
+            FileState::Damaged => self.restores(host) > 1 || self.files.lost.contains(&copy.0),
             _ => has_cause == Some(true) && !self.files.last_handed.contains(&copy),
         };
         if !is_true {

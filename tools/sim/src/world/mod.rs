@@ -24,6 +24,7 @@ mod throttle;
 mod traffic;
 pub(crate) mod trouble;
 pub(crate) mod twin;
+mod values;
 mod workers;
 
 use std::fmt::Display;

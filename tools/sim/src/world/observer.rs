@@ -41,9 +41,7 @@ pub(crate) struct Observer {
     pub(crate) senders: IdMap<BundleId, HostId>,
     /// What each bundle for names was made from.
     pub(crate) drafts: IdMap<BundleId, super::drafts::Draft>,
-    /// By sender and key, the bundles that a later value can replace, and the copies that one may have.
-    pub(crate) values: IdMap<(HostId, &'static str), Vec<BundleId>>,
-    pub(crate) replaced: IdSet<(BundleId, String)>,
+    pub(super) values: super::values::Values,
     /// The bundles that a device has submitted with their keys.
     pub(crate) offered_whole: IdSet<BundleId>,
     pub(crate) accepted: IdSet<(BundleId, String)>,
@@ -252,7 +250,7 @@ impl World {
                                 observer.offered_whole.insert(header.bundle());
                             }
                             observer.submitted_places.insert(place);
-                            let unsent = passed_over(&header, &observer.submitted_places);
+                            let unsent = passed_over(&header, &observer.submitted_places, queued_at);
                             observer.submitted_places.extend(unsent);
                             if *observer.lineages.entry(place).or_insert(header.lineage()) != header.lineage()
                             {
@@ -318,7 +316,10 @@ impl World {
                 (Service::Device, false) => self.observe_reply(&departure),
                 _ => {}
             }
-            submitted.iter().for_each(|header| self.observe_submitted_piece(header));
+            for header in &submitted {
+                self.observe_submitted_piece(header);
+                self.note_offer(header, queued_at);
+            }
             self.meter_departure(&departure);
             trace::enter(self.now(), &self.hosts[from].name);
             tracing::trace!("> {} [{}] {}", self.hosts[to].name, link.0, frames::describe(&departure));
@@ -522,8 +523,15 @@ fn keeps(disk: &MemoryDisk, wanted: &[u8]) -> bool {
 }
 
 /// Bundles that expired on the phone may get only a number. A later header stands for them, once its horizon has passed.
-fn passed_over(header: &Header, submitted: &BTreeSet<(GrantId, u64, u64)>) -> Vec<(GrantId, u64, u64)> {
-    let Header { grant, place, .. } = *header;
+fn passed_over(
+    header: &Header,
+    submitted: &BTreeSet<(GrantId, u64, u64)>,
+    at: Micros,
+) -> Vec<(GrantId, u64, u64)> {
+    let Header { grant, place, horizon, .. } = *header;
+    if horizon > true_time(at) + Options::default().expiry_margin && place.parent != PASSED_OVER_RUN {
+        return Vec::new();
+    }
     let has_predecessor = place.predecessor().is_none_or(|(run, seq)| submitted.contains(&(grant, run, seq)));
     let on_edge = || submitted.range((grant, 0, 0)..=(grant, u64::MAX, u64::MAX));
     let known =

@@ -50,10 +50,9 @@ impl World {
         }
         trace::count("unsent bundle sent again");
         let was_damaged = self.phone(host).is_some_and(|it| it.was_damaged);
-        if !self.files.are_those_of(id, &contents, was_damaged) {
+        if !self.files.note_resent([id, sent.id], (&files, &contents), was_damaged) {
             self.fail("resend", format!("{id} went again with other files"));
         }
-        self.files.note_sent(sent.id, &files, &contents);
         self.record_sent(host, &draft, sent, self.phone_time());
         for to in self.recipients(host, sent.id) {
             let told = self.device(host).and_then(|it| it.deliveries(id).ok()).into_iter().flatten();
