@@ -5,7 +5,7 @@ use std::time::Duration;
 use postern_monitor::Snapshot;
 use postern_net::Reactor;
 use postern_relay::Relay;
-use postern_wire::{BootTime, pb};
+use postern_wire::BootTime;
 
 /// Longer than any usual interval between two scrapes.
 const TURN_MEMORY: Duration = Duration::from_secs(60);
@@ -34,11 +34,9 @@ pub(crate) fn snapshot(
     now: BootTime,
 ) -> Snapshot {
     let (links, callers) = (reactor.link_count(), reactor.callers());
-    let report = relay.report(now);
+    let report = relay.overview(now);
     let checkpoint_age = report.checkpoint_age_ms.map_or(f64::INFINITY, |age| age as f64 / 1e3);
-    let partitions = |counts: fn(&pb::PartitionReport) -> bool| {
-        report.partitions.iter().filter(|p| counts(p)).count() as f64
-    };
+    let (partitions, not_whole) = relay.count_partitions();
     let (reads, longest_wait) = (relay.read_load(), report.longest_wait_ms as f64 / 1e3);
     let saturation = report.saturated.then(|| {
         format!("{} devices wait their turn to collect, for up to {longest_wait:.0} s", report.drains_waiting)
@@ -79,8 +77,8 @@ pub(crate) fn snapshot(
         .counter("known_handshakes", "Handshakes begun for callers with a good pass", callers.known)
         .counter("unknown_handshakes", "Handshakes begun for other callers", callers.unknown)
         .gauge("peers_unreachable", "Fellow custodians out of reach", report.unreachable.len() as f64)
-        .gauge("partitions", "Partitions that the relay has in custody", partitions(|_| true))
-        .gauge("partitions_not_whole", "Partitions still to be merged from peers", partitions(|p| !p.whole))
+        .gauge("partitions", "Partitions that the relay has in custody", partitions as f64)
+        .gauge("partitions_not_whole", "Partitions still to be merged from peers", not_whole as f64)
         .gauge("drains_waiting", "Devices that wait their turn to collect", report.drains_waiting as f64)
         .gauge(
             "longest_wait_seconds",

@@ -8,6 +8,7 @@ use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, GrantId, Partition, Time};
 
 use super::Relay;
+use crate::replicas::Replica;
 
 /// A relay is saturated while a device has got nothing for this long because of the disk.
 const SATURATED_AFTER: Duration = Duration::from_secs(2);
@@ -55,11 +56,30 @@ impl Relay {
     }
 
     pub fn report(&self, now: BootTime) -> pb::RelayReport {
+        let mut partitions =
+            Vec::from_iter(self.replicas.iter().map(|(it, own)| self.partition_report(it, Some(own))));
+        partitions.extend(self.partitions_left_over().map(|it| self.partition_report(it, None)));
+        partitions.sort_by_key(|report| report.partition);
+        pb::RelayReport { partitions, ..self.overview(now) }
+    }
+
+    /// How many partitions a report lists, and how many of those are not whole.
+    pub fn count_partitions(&self) -> (usize, usize) {
+        let left_over = self.partitions_left_over().count();
+        let count = |(all, unwhole), is_whole: bool| (all + 1, unwhole + usize::from(!is_whole));
+        self.replicas.iter().map(|(_, replica)| replica.is_whole()).fold((left_over, left_over), count)
+    }
+
+    /// Those that it has bundles of, and is no custodian of.
+    fn partitions_left_over(&self) -> impl Iterator<Item = Partition> {
+        let held = self.custody.directory().shelves().filter(|(_, shelf)| shelf.bundles > 0);
+        held.map(|(partition, _)| partition)
+            .filter(|it| self.replicas.get(*it).is_none() && self.view().layout.partitions().contains(it))
+    }
+
+    /// A report without the thousands of partitions.
+    pub fn overview(&self, now: BootTime) -> pb::RelayReport {
         let directory = self.custody.directory();
-        let concerns = |partition: &Partition| {
-            self.replicas.get(*partition).is_some()
-                || directory.shelf(*partition).is_some_and(|shelf| shelf.bundles > 0)
-        };
         let (view, durable) = (self.ledger.view(now), self.custody.store().durable());
         let longest_wait = self.sessions.longest_wait().max(self.read_load().delay);
         let sync_wait = self.sync_wait.0.map_or(Duration::ZERO, |(_, since)| now - since);
@@ -101,23 +121,18 @@ impl Relay {
             damaged: self.damaged_at_boot + self.damage.written_off(),
             in_touch: self.peers.co_custodians_in_touch(now).map(|relay| relay.to_bytes()).collect(),
             unreachable: self.peers.unreachable_co_custodians(now).map(|relay| relay.to_bytes()).collect(),
-            partitions: view
-                .layout
-                .partitions()
-                .filter(concerns)
-                .map(|partition| self.partition_report(partition))
-                .collect(),
+            partitions: Vec::new(),
         }
     }
 
-    fn partition_report(&self, partition: Partition) -> pb::PartitionReport {
+    fn partition_report(&self, partition: Partition, replica: Option<&Replica>) -> pb::PartitionReport {
         let view = self.view();
         let mut report = pb::PartitionReport { partition, ..Default::default() };
         if let Some(shelf) = self.custody.directory().shelf(partition) {
             (report.bundles, report.bundle_bytes, report.taken) =
                 (shelf.bundles - shelf.leftovers, shelf.bytes, shelf.taken);
         }
-        if let Some(replica) = self.replicas.get(partition) {
+        if let Some(replica) = replica {
             (report.whole, report.paired) = (replica.is_whole(), replica.is_paired(view, partition));
             report.rests = replica.rests();
             report.in_step = replica.is_whole()

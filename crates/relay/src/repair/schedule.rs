@@ -75,7 +75,7 @@ pub(super) struct Schedule {
     /// Finished merges of partitions, with the peer's coverage. They count once durable.
     pub(super) settling: Unsynced<(Merge, Coverage)>,
     running: Vec<(Partition, Lane)>,
-    /// For each lane. Thousands of merges can end in a second, so only a tick or other news looks at all partitions.
+    /// For each lane. Thousands of merges can end in a second, so only a tick or other news fills these anew.
     waiting: [BinaryHeap<Reverse<Ripe>>; LANES.len()],
     pub(super) is_outdated: bool,
     moves_rest_until: Option<BootTime>,
@@ -111,7 +111,8 @@ impl Repairing<'_> {
         }
         if std::mem::take(&mut self.merges.schedule.is_outdated) {
             let mut waiting: [Vec<_>; LANES.len()] = Default::default();
-            let all = self.replicas.iter().filter_map(|(partition, replica)| self.ripe(partition, replica));
+            let restless = self.replicas.restless(self.view.now).into_iter();
+            let all = restless.filter_map(|partition| self.ripe(partition, self.replicas.get(partition)?));
             all.for_each(|(lane, ripe)| waiting[lane as usize].push(Reverse(ripe)));
             self.merges.schedule.waiting = waiting.map(BinaryHeap::from);
         }

@@ -41,7 +41,8 @@ impl Replica {
 
 impl Replicas {
     pub(crate) fn end_rests(&mut self, view: View, is_out_of_touch: impl Fn(RelayId) -> bool) {
-        for (partition, replica) in &mut self.own {
+        for partition in &self.own.restless(view.now) {
+            let Some(replica) = self.own.get_mut(partition) else { continue };
             replica.rests_until.take_if(|until| {
                 *until <= view.now
                     || !is_heir(view, *partition)

@@ -2,13 +2,12 @@
 
 mod heirs;
 mod openings;
+mod table;
 mod witnessing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
 use postern_wire::Time;
 use postern_wire::{BootTime, Header, Partition, RelayId};
 use smallvec::SmallVec;
@@ -285,8 +284,7 @@ impl Left {
 
 #[derive(Default)]
 pub(crate) struct Replicas {
-    /// In the order of the partitions. Every bundle and receipt looks one up, and every tick goes through all.
-    own: IndexMap<Partition, Replica, FixedState>,
+    own: table::Table,
     left: BTreeMap<Partition, Left>,
     /// The epoch of the milestone that the boot found, unless the disk is known to have lost something since.
     seems_unbroken_from: Option<u64>,
@@ -383,6 +381,11 @@ impl Replicas {
         self.own.get_mut(&partition)
     }
 
+    /// The partitions that may have a merge due.
+    pub(crate) fn restless(&mut self, now: BootTime) -> Vec<Partition> {
+        self.own.restless(now)
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Partition, &Replica)> {
         self.own.iter().map(|(partition, replica)| (*partition, replica))
     }
@@ -453,6 +456,9 @@ impl Replicas {
     pub(crate) fn lease_taken(&mut self, view: View) -> bool {
         let effective_epoch = view.effective_epoch();
         let has_news = std::mem::replace(&mut self.effective_epoch, effective_epoch) != effective_epoch;
+        if !has_news && self.own.values().all(|replica| replica.unbroken_from.is_some()) {
+            return false;
+        }
         for (partition, replica) in &mut self.own {
             replica.note_lease(view);
             if has_news && let Some(survivor) = replica.unpaired_with(view, *partition) {
