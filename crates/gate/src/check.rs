@@ -91,26 +91,26 @@ impl<'gate> Permit<'gate> {
     ///
     /// # Panics
     /// If the envelope is of another edge or mission than the one that was checked.
-    pub fn parcel(self, envelope: &Envelope, body: Bytes, turn: u64) -> Permitted<'gate> {
+    pub fn parcel(self, envelope: Envelope, body: Bytes, turn: u64) -> Permitted<'gate> {
         assert_eq!(envelope.header().grant, self.grant, "a permit is for one edge");
         assert_eq!(envelope.header().mission, self.stamp.mission, "a permit is for one mission");
         let parcel = match self.until {
             None => pb::Parcel {
-                envelope: envelope.shrunk().bytes().clone(),
+                envelope: envelope.shrunk().into_bytes(),
                 turn,
                 not_member: self.is_for_leaving,
                 ..Default::default()
             },
             Some(_) => {
                 let body = if chunk_count(envelope.header().body_bytes) == 1 { body } else { Bytes::new() };
-                pb::Parcel { envelope: envelope.bytes().clone(), body, turn, ..Default::default() }
+                pb::Parcel { envelope: envelope.into_bytes(), body, turn, ..Default::default() }
             }
         };
         Permitted { permit: self, frame: ToDevice::Parcel(parcel) }
     }
 
     /// The notice for a bundle that its sender has taken back.
-    pub fn cancellation(self, envelope: &Envelope, motive: Motive, turn: u64) -> Permitted<'gate> {
+    pub fn cancellation(self, envelope: Envelope, motive: Motive, turn: u64) -> Permitted<'gate> {
         let is_for_leaving = self.is_for_leaving
             || match motive {
                 Motive::Wish => false,

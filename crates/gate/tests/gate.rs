@@ -342,7 +342,7 @@ fn parcel_under(stamp: Stamp, envelope: &Envelope) -> pb::Parcel {
     let (Verdict::Release(permit) | Verdict::Notice(permit)) = gate.check(at(0), &EDGE, stamp) else {
         panic!("no permit")
     };
-    match permit.parcel(envelope, b"orders"[..].into(), 0).into_parts().1 {
+    match permit.parcel(envelope.clone(), b"orders"[..].into(), 0).into_parts().1 {
         pb::to_device::Kind::Parcel(parcel) => parcel,
         other => panic!("{other:?}"),
     }

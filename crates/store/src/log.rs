@@ -172,10 +172,18 @@ impl Log {
 
     /// Returns the record's segment.
     pub(crate) fn free(&mut self, at: Location) -> &mut Segment {
+        self.free_with(at, std::iter::empty())
+    }
+
+    /// Also frees `others` of the same segment.
+    pub(crate) fn free_with(&mut self, at: Location, others: impl Iterator<Item = Location>) -> &mut Segment {
         let segment = self.segments.get_mut(&at.segment).expect("a segment stays while it has a live record");
-        segment.live_bytes = (segment.live_bytes.checked_sub(at.framed_bytes())).expect("one free a record");
-        segment.dead_bytes += at.framed_bytes();
-        segment.freed.extend((!at.segment.is_of_run()).then_some(at.offset));
+        for at in std::iter::once(at).chain(others) {
+            segment.live_bytes =
+                (segment.live_bytes.checked_sub(at.framed_bytes())).expect("one free a record");
+            segment.dead_bytes += at.framed_bytes();
+            segment.freed.extend((!at.segment.is_of_run()).then_some(at.offset));
+        }
         if segment.live_bytes == 0 {
             self.next_chores = BootTime::default();
         }

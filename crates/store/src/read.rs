@@ -116,12 +116,9 @@ impl Reads {
         if let Some(record) = log.tail.get(at) {
             return Some(Bytes::copy_from_slice(record));
         }
-        let segment = log.segment(at.segment);
         let fetched = self.fetched.take(at, |content| match content {
             // Damage is left for a read of its own to find.
-            Content::Read(extent) => {
-                extent.record(at, segment.stem.salt, urgency == Urgency::Drain).map(Some)
-            }
+            Content::Read(extent) => extent.record(at, urgency == Urgency::Drain).map(Some),
             Content::Awaited(_) if urgency == Urgency::Prompt => None,
             Content::Awaited(waiting) => {
                 waiting.push((at, token, urgency == Urgency::Drain));
@@ -131,7 +128,7 @@ impl Reads {
         if let Some(answer) = fetched.flatten() {
             return answer;
         }
-        segment.pins += 1;
+        log.segment(at.segment).pins += 1;
         self.wanted[urgency as usize].push(Wanted { at, token: Some(token) });
         None
     }
@@ -233,7 +230,8 @@ impl Reads {
         let (id, start) = (span.first().segment, u64::from(span.first().offset));
         let data = unreadable::judge(log, id, start..start + span.bytes(), outcome);
         let has_failed = data.is_none();
-        let stretch = Stretch::new(data.unwrap_or_default(), span.first().offset, soundness);
+        let salt = log.segment(id).stem.salt;
+        let stretch = Stretch::new(data.unwrap_or_default(), span.first().offset, salt, soundness);
         let mut waiting = Vec::new();
         for &Wanted { at, token } in &span.0 {
             if let Some(token) = token {
@@ -252,9 +250,8 @@ impl Reads {
             let failed = waiting.into_iter().map(|(at, token, _)| (queue, Wanted { at, token: Some(token) }));
             return self.failed.extend(failed);
         }
-        let salt = segment.stem.salt;
         for (at, token, may_share) in waiting {
-            let record = stretch.record(at, salt, may_share);
+            let record = stretch.record(at, may_share);
             if record.is_none() {
                 log.note_damage(at.segment);
             }

@@ -248,9 +248,18 @@ impl Store {
 
     /// The same for [`Self::give_up`].
     pub fn give_up_secret(&mut self, at: Location, subject: Subject) {
-        let buried = &mut self.log.free(at).buried;
-        if buried.last() != Some(&subject) {
-            buried.push(subject);
+        self.give_up_secrets([at], subject);
+    }
+
+    /// The same for several, which is quicker where they share segments.
+    pub fn give_up_secrets(&mut self, records: impl IntoIterator<Item = Location>, subject: Subject) {
+        let mut records = records.into_iter().peekable();
+        while let Some(first) = records.next() {
+            let neighbours = std::iter::from_fn(|| records.next_if(|at| at.segment == first.segment));
+            let buried = &mut self.log.free_with(first, neighbours).buried;
+            if buried.last() != Some(&subject) {
+                buried.push(subject);
+            }
         }
     }
 

@@ -94,6 +94,8 @@ impl Tail {
         let (offset, data) = if start >= (self.segment, self.offset) {
             (self.offset, &self.open[..])
         } else {
+            // Most of what is asked for is older than all of this.
+            self.batches.front().filter(|oldest| (oldest.segment, oldest.offset) <= start)?;
             let after = self.batches.partition_point(|batch| (batch.segment, batch.offset) <= start);
             let batch = &self.batches[after.checked_sub(1)?];
             (batch.offset, &batch.data[..])

@@ -91,6 +91,10 @@ impl Envelope {
         &self.bytes
     }
 
+    pub fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
+
     /// `None` once shrunk.
     pub fn wrapped_key(&self) -> Option<&[u8]> {
         Some(self.tail()).filter(|tail| tail.len() == Layout::of(&self.header).key_bytes)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut};
 
 use crate::limits::CHUNK_BYTES;
-use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
+use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array, read_uint48};
 use crate::{BundleId, GrantId, Hash, Lineage, MissionTag, Place, Time, TimeBounds, WireError};
 
 /// Ed25519, SHA-256, HMAC, AES-256-GCM, and HPKE with X25519 and HKDF-SHA256.
@@ -300,14 +300,14 @@ impl Header {
             recipient_epoch,
             grant: GrantId(read_array(&mut from)),
             place: Place::read(&mut from)?,
-            expires_at: Time(from.get_uint(UINT48_BYTES)),
-            horizon: Time(from.get_uint(UINT48_BYTES)),
+            expires_at: Time(read_uint48(&mut from)),
+            horizon: Time(read_uint48(&mut from)),
             body_bytes: from.get_u32(),
             body_hash: Hash(read_array(&mut from)),
             ..Self::default()
         };
         if version >= 2 {
-            header.queued_after = Time(from.get_uint(UINT48_BYTES));
+            header.queued_after = Time(read_uint48(&mut from));
             header.is_closely_timed = is_odd(header.queued_after);
         }
         if version >= 3 {
@@ -319,7 +319,7 @@ impl Header {
                 id: BundleId(read_array(&mut from)),
                 bundle: BundleId(read_array(&mut from)),
                 run: from.get_u64(),
-                seq: from.get_uint(UINT48_BYTES),
+                seq: read_uint48(&mut from),
             });
         }
         if header.body_bytes > 0 { Ok(header) } else { Err(malformed) }

@@ -114,7 +114,7 @@ impl Hash {
     }
 
     pub fn first_half(&self) -> [u8; 16] {
-        std::array::from_fn(|index| self.0[index])
+        *self.0.first_chunk().expect("a hash is longer")
     }
 }
 

@@ -38,8 +38,8 @@ impl Place {
     pub(crate) fn read(from: &mut &[u8]) -> Result<Self, WireError> {
         let place = Self {
             run: from.get_u64(),
-            seq: from.get_uint(UINT48_BYTES),
-            first: from.get_uint(UINT48_BYTES),
+            seq: read_uint48(from),
+            first: read_uint48(from),
             parent: from.get_u64(),
         };
         let joins = (place.first == 1) == (place.parent == 0) && place.parent != place.run;
@@ -50,7 +50,13 @@ impl Place {
 
 /// The caller has checked the length.
 pub(crate) fn read_array<const N: usize>(from: &mut &[u8]) -> [u8; N] {
-    let mut array = [0; N];
-    from.copy_to_slice(&mut array);
-    array
+    let (array, rest) = from.split_first_chunk().expect("the caller has checked the length");
+    *from = rest;
+    *array
+}
+
+/// The same for a sequence number or a time. `Buf::get_uint` would call `memcpy` for it.
+pub(crate) fn read_uint48(from: &mut &[u8]) -> u64 {
+    let [a, b, c, d, e, f] = read_array(from);
+    u64::from_be_bytes([0, 0, a, b, c, d, e, f])
 }

@@ -6,7 +6,7 @@ use std::ops::{Add, RangeInclusive, Sub};
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::limits::RECEIPT_SKIPS_MAX;
-use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array};
+use crate::place::{PLACE_BYTES, UINT48_BYTES, read_array, read_uint48};
 use crate::signed::signing_input;
 use crate::{GrantId, Hash, Lane, Lineage, NetworkId, Place, PublicKey, SigningKey, Time, WireError};
 
@@ -161,8 +161,8 @@ impl Receipt {
         let mut receipt = Self {
             grant: GrantId(read_array(&mut from)),
             place: Place::read(&mut from)?,
-            serial: from.get_uint(UINT48_BYTES),
-            expires_at: (version > 1).then(|| Time(from.get_uint(UINT48_BYTES))),
+            serial: read_uint48(&mut from),
+            expires_at: (version > 1).then(|| Time(read_uint48(&mut from))),
             lineage: (version > 2).then(|| Lineage(read_array(&mut from))),
             lane: match (version > 2).then(|| from.get_u8()) {
                 None | Some(0) => Lane::Main,

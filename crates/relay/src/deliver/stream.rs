@@ -30,7 +30,7 @@ use super::twins::Twins;
 use crate::custody::run_key;
 use crate::custody::{Custody, Edge, Entry, Queue, ReadAhead, Reader, StoredBundle, chunk_data};
 use crate::effect::Effect;
-use crate::evidence::Evidence;
+use crate::evidence::Handovers;
 use crate::fence::{Fence, Sockets};
 use crate::replicas::{Lone, Openings};
 use crate::view::View;
@@ -166,7 +166,9 @@ struct Context<'a, 'net> {
     fence: &'a mut Fence,
     handed: &'a mut u64,
     leads: &'a mut Leads,
-    evidence: &'a mut Evidence,
+    handovers: Handovers<'a>,
+    /// `None` before the first lease.
+    time: Option<TimeBounds>,
     /// Only bundles that were queued before this may go.
     cleared_until: Time,
     has_current_directory: bool,
@@ -497,9 +499,9 @@ impl Stream {
             let backlog = context.net.backlog(context.link);
             let window = match self.uncleared(context.cleared_until) {
                 _ if context.is_short_of_memory => WINDOW_BYTES_MIN,
-                // The wait for a clearance is spent reading.
-                Some(_) => WINDOW_BYTES_MAX,
-                None => self.window,
+                // The wait for a clearance is spent reading. Records are cheaper to ask for once their extents have come.
+                Some(_) if !self.reading.is_waiting() => WINDOW_BYTES_MAX,
+                _ => self.window,
             };
             if self.reading.bytes() + backlog >= window {
                 self.filled_at = self.filled_at.or((backlog > 0).then_some(context.view.now));
@@ -781,7 +783,10 @@ impl Stream {
             flow.rewind(piece.rank);
             return self.include(piece.grant, piece.rank);
         };
-        let bundle = piece.chunk.is_none().then(|| StoredBundle::parse(record.clone(), body.as_ref()));
+        let (bundle, chunk) = match piece.chunk {
+            None => (Some(StoredBundle::parse(record, body)), None),
+            Some((bundle, index)) => (None, Some((bundle, index, chunk_data(record)))),
+        };
         if bundle.as_ref().is_some_and(|it| {
             it.envelope.wrapped_key().is_none() && self.holds_back_header(context, piece, it)
         }) {
@@ -819,14 +824,13 @@ impl Stream {
         } else {
             gate.check(now, &edge.terms, stamp)
         };
-        match (verdict.on(edge.lane), bundle, piece.chunk) {
+        match (verdict.on(edge.lane), bundle, chunk) {
             (Verdict::Release(permit), Some(StoredBundle { envelope, body, .. }), _) => {
                 *context.handed += 1;
                 let undated = Some(envelope.header()).filter(|it| it.may_outlast_expiry());
                 let arrival = undated.and_then(|it| Some(edge.queue.as_ref()?.get(&it.place)?.sent_at()));
                 let time = context.time().late;
-                context.evidence.note_handover(
-                    context.view.now,
+                context.handovers.note(
                     (context.custody.directory(), edge),
                     envelope.header(),
                     stamp.received_at,
@@ -837,16 +841,16 @@ impl Stream {
                     context.view.now,
                     context.link,
                     fence_id,
-                    permit.parcel(&envelope, body, rank).arrived_at(arrival),
+                    permit.parcel(envelope, body, rank).arrived_at(arrival),
                 );
             }
-            (Verdict::Release(permit), None, Some((bundle, index))) => {
+            (Verdict::Release(permit), None, Some((bundle, index, data))) => {
                 if piece.is_last {
                     self.partials.remove(&bundle);
                 } else {
                     self.partials.insert(bundle, index + 1);
                 }
-                let download = permit.download(bundle, index, chunk_data(&record));
+                let download = permit.download(bundle, index, data);
                 context.fence.hand_over(context.net, context.view.now, context.link, fence_id, download);
             }
             // A notice cannot say why a file is fenced, and its news can.
@@ -857,9 +861,10 @@ impl Stream {
             }
             (Verdict::Notice(permit), Some(bundle), _) => {
                 let notice = if is_cancelled {
-                    permit.cancellation(&bundle.envelope, context.motive(edge, &bundle), rank)
+                    let motive = context.motive(edge, &bundle);
+                    permit.cancellation(bundle.envelope, motive, rank)
                 } else {
-                    permit.parcel(&bundle.envelope, bundle.body, rank)
+                    permit.parcel(bundle.envelope, bundle.body, rank)
                 };
                 context.fence.hand_over(context.net, context.view.now, context.link, fence_id, notice);
                 self.files.forget(piece.grant, piece.rank);
@@ -973,7 +978,7 @@ impl Flow {
 
 impl Context<'_, '_> {
     fn time(&self) -> TimeBounds {
-        self.view.gate.time(self.view.now).unwrap_or_default()
+        self.time.unwrap_or_default()
     }
 
     /// Its sender has had it fenced, or has sent only the header of a bundle that is surely still valid. So near
@@ -981,7 +986,7 @@ impl Context<'_, '_> {
     fn is_cancelled(&self, edge: &Edge, envelope: &Envelope) -> bool {
         let header = envelope.header();
         let is_valid = || {
-            self.view.gate.time(self.view.now).is_some_and(|time| time.late < header.expires_at)
+            self.time.is_some_and(|time| time.late < header.expires_at)
                 && !self.view.gate.is_over(header.expires_at, self.view.now)
         };
         fences(header).any(|(lane, id)| self.custody.notes().is_cancelled(edge.terms.recipient, lane, id))
@@ -1119,7 +1124,7 @@ impl Delivering<'_> {
                     && line.is_empty()
                     && line.has_time()
                     && self.custody.mail_mut().has_room_to_drain());
-            let context = &mut Context {
+            let mut context = Context {
                 net,
                 view: self.view,
                 link,
@@ -1129,16 +1134,18 @@ impl Delivering<'_> {
                 fence: self.fence,
                 handed: &mut self.sessions.handed,
                 leads: &mut self.sessions.leads,
-                evidence: self.evidence,
+                handovers: self.evidence.handovers(self.view.now, device),
+                time: self.view.gate.time(self.view.now),
                 cleared_until,
                 is_short_of_memory: self.sessions.load.is_short_of_memory(),
                 may_drain,
                 drained: 0,
             };
-            stream.pump(context);
+            stream.pump(&mut context);
             context.fence.flush(context.net, link);
-            stream.note_progress(context);
+            stream.note_progress(&context);
             let records = context.drained;
+            drop(context);
             let bytes = stream.ahead_bytes(net, link).saturating_sub(before);
             line.charge(device, records, bytes);
             self.sessions.load.add(bytes);

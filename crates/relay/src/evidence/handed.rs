@@ -2,6 +2,7 @@
 //! sequence number for good.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,6 +48,8 @@ pub(super) struct Handed {
     by_lane: IdMap<GrantId, HandedFiles>,
     unlogged: IdMap<DeviceId, Unlogged>,
     pages: u64,
+    /// The handovers of the row that [`Handovers`] has yet to enter.
+    row: Vec<u8>,
     /// The devices whose acknowledged stretches are being dropped, and where that goes on.
     pruning: BTreeMap<DeviceId, StretchKey>,
 }
@@ -61,16 +64,18 @@ fn is_collected(directory: &Directory, grant: GrantId, run: u64, seq: u64) -> bo
 }
 
 impl Stretches {
-    /// Returns whether it was news.
-    fn add(&mut self, grant: GrantId, place: Place) -> bool {
-        let mut before = self.stretches.range_mut((grant, place.run, 0)..=(grant, place.run, place.seq));
+    /// Adds the positions from `first` through `last_seq`, and returns true, if all are news. Otherwise it adds none,
+    /// but a stretch that only pieces have told of may learn its place.
+    fn add(&mut self, grant: GrantId, first: Place, last_seq: u64) -> bool {
+        let mut before = self.stretches.range_mut((grant, first.run, 0)..=(grant, first.run, last_seq));
+        let place = Place { seq: last_seq, ..first };
         match before.next_back().map(|(_, last)| last) {
-            Some(last) if last.seq + 1 >= place.seq => {
-                let is_news = last.seq < place.seq;
-                *last = Place { seq: last.seq.max(place.seq), ..place.max(*last) };
+            Some(last) if last.seq + 1 >= first.seq => {
+                let is_news = last.seq < first.seq;
+                *last = Place { seq: if is_news { last_seq } else { last.seq }, ..place.max(*last) };
                 is_news
             }
-            _ => self.stretches.insert((grant, place.run, place.seq), place).is_none(),
+            _ => self.stretches.insert((grant, first.run, first.seq), place).is_none(),
         }
     }
 
@@ -98,27 +103,37 @@ impl Stretches {
     }
 }
 
-impl Handed {
-    pub(super) fn note(
+/// Takes note of what is handed to one device. A drain's bundles come in rows of consecutive positions, and each row is
+/// entered at once. The last is entered when this is dropped, and nothing can ask [`Handed`] before.
+pub(crate) struct Handovers<'a> {
+    handed: &'a mut Handed,
+    now: BootTime,
+    device: DeviceId,
+    row: Option<Row>,
+}
+
+struct Row {
+    grant: GrantId,
+    partition: Partition,
+    first: Place,
+    last_seq: u64,
+}
+
+impl Handovers<'_> {
+    pub(crate) fn note(
         &mut self,
-        now: BootTime,
         (directory, edge): (&Directory, &Edge),
         header: &Header,
         received_at: Time,
         handed_at: Time,
     ) {
         if header.file.is_some() {
-            self.by_lane.entry(header.grant).or_default().add(header.place.run);
+            self.handed.by_lane.entry(header.grant).or_default().add(header.place.run);
         }
         let mut note = |grant, place: Place, bundle| {
-            let device = edge.terms.recipient;
-            if self.by_device.entry(device).or_default().add(grant, place) {
-                self.by_edge.entry(grant).or_default().add(place.seq);
-                let blank =
-                    || Unlogged { partition: edge.partition, due: now + GATHER_TIME, handovers: Vec::new() };
-                Handover { grant, bundle, run: place.run, seq: place.seq, received_at, handed_at }
-                    .write(&mut self.unlogged.entry(device).or_insert_with(blank).handovers);
-            }
+            self.lengthen_row(grant, edge.partition, place);
+            Handover { grant, bundle, run: place.run, seq: place.seq, received_at, handed_at }
+                .write(&mut self.handed.row);
         };
         // A file counts as handed over with its last piece. The others would push bundles out of the logbook.
         if header.fence_id() == header.bundle() {
@@ -130,6 +145,52 @@ impl Handed {
         {
             note(edge.terms.grant, Place { run, seq, ..Place::default() }, bundle);
         }
+    }
+
+    fn lengthen_row(&mut self, grant: GrantId, partition: Partition, place: Place) {
+        match &mut self.row {
+            Some(row) if (row.grant, Place { seq: row.last_seq + 1, ..row.first }) == (grant, place) => {
+                row.last_seq = place.seq
+            }
+            _ => {
+                self.enter_row();
+                self.row = Some(Row { grant, partition, first: place, last_seq: place.seq });
+            }
+        }
+    }
+
+    fn enter_row(&mut self) {
+        let Some(Row { grant, partition, first, last_seq }) = self.row.take() else { return };
+        let Handed { by_device, by_edge, unlogged, row, .. } = self.handed;
+        let stretches = by_device.entry(self.device).or_default();
+        let mut log = |seqs: RangeInclusive<u64>, handovers: &[u8]| {
+            let numbers = by_edge.entry(grant).or_default();
+            seqs.for_each(|seq| numbers.add(seq));
+            let blank = || Unlogged { partition, due: self.now + GATHER_TIME, handovers: Vec::new() };
+            unlogged.entry(self.device).or_insert_with(blank).handovers.extend_from_slice(handovers);
+        };
+        if stretches.add(grant, first, last_seq) {
+            log(first.seq..=last_seq, row);
+        } else {
+            for (seq, handover) in (first.seq..).zip(row.chunks(HANDOVER_BYTES)) {
+                if stretches.add(grant, Place { seq, ..first }, seq) {
+                    log(seq..=seq, handover);
+                }
+            }
+        }
+        row.clear();
+    }
+}
+
+impl Drop for Handovers<'_> {
+    fn drop(&mut self) {
+        self.enter_row();
+    }
+}
+
+impl Handed {
+    pub(super) fn open(&mut self, now: BootTime, device: DeviceId) -> Handovers<'_> {
+        Handovers { handed: self, now, device, row: None }
     }
 
     /// Each stretch's first sequence number, and its last place.
@@ -202,4 +263,23 @@ impl Handed {
             self.pruning.extend(next.map(|next| (device, next)));
         }
     }
+}
+
+#[test]
+fn rows_that_overlap_log_each_position_once_and_no_other() {
+    let (device, grant, mut handed) = (DeviceId([1; 16]), GrantId([2; 16]), Handed::default());
+    let (mut entropy, mut expected) = (postern_wire::Entropy::from_seed(1), Vec::new());
+    for _ in 0..300 {
+        let (first, mut handovers) = (1 + entropy.below(2_000), handed.open(BootTime::default(), device));
+        for seq in first..=first + entropy.below(12) {
+            handovers.lengthen_row(grant, 0, Place { first: 1, run: 9, seq, parent: 0 });
+            let (bundle, received_at, handed_at) = Default::default();
+            Handover { grant, bundle, run: 9, seq, received_at, handed_at }.write(&mut handovers.handed.row);
+            expected.extend((!expected.contains(&seq)).then_some(seq));
+        }
+    }
+    assert!(handed.unlogged(device).map(|it| it.seq).eq(expected.iter().rev().copied()));
+    expected.sort_unstable();
+    assert!(handed.on(device, grant).flat_map(|(from, last)| from..=last.seq).eq(expected.iter().copied()));
+    assert!((0..2_100).filter(|seq| handed.numbers(grant).unwrap().contains(*seq)).eq(expected));
 }

@@ -21,17 +21,17 @@ mod unpurged;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use postern_wire::{BootTime, DeviceId, Header, Partition, Time, pb};
+use postern_wire::{BootTime, DeviceId, Partition, Time, pb};
 
 use self::cancelling::Inquiries;
 use self::clearing::Clearing;
 use self::give_ups::Polls;
 use self::handed::Handed;
 use self::testimony::Testifier;
-use crate::custody::{Directory, Edge};
 use crate::view::View;
 
 pub(crate) use edge::count;
+pub(crate) use handed::Handovers;
 pub(crate) use recording::Recording;
 
 #[derive(Default)]
@@ -54,15 +54,9 @@ impl Evidence {
         tenure(view, partition).map_or(Time(0), |tenure| self.clearing.granted(device, tenure))
     }
 
-    pub(crate) fn note_handover(
-        &mut self,
-        now: BootTime,
-        edge: (&Directory, &Edge),
-        header: &Header,
-        received_at: Time,
-        handed_at: Time,
-    ) {
-        self.handed.note(now, edge, header, received_at, handed_at);
+    /// For the bundles that are about to be written to the device.
+    pub(crate) fn handovers(&mut self, now: BootTime, device: DeviceId) -> Handovers<'_> {
+        self.handed.open(now, device)
     }
 
     /// Those of this boot for which the authority's log was the second zone.

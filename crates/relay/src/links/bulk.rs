@@ -437,7 +437,7 @@ impl Bulk {
     fn take_what_is_read(&mut self, now: BootTime, due: &mut Vec<Frame>) {
         while let Some(((key @ (sender, bundle), index), records)) = self.reading.pop() {
             if let Some((record, _)) = records {
-                let (sender, bundle, data) = (sender.to_bytes(), bundle.to_bytes(), chunk_data(&record));
+                let (sender, bundle, data) = (sender.to_bytes(), bundle.to_bytes(), chunk_data(record));
                 self.window.note_sent(now, data.len());
                 due.push(Request::Chunk(pb::ChunkCopy { sender, bundle, index, data }).into());
             }

@@ -517,11 +517,11 @@ impl Answer {
                     sender: sender.to_bytes(),
                     bundle: bundle.to_bytes(),
                     index,
-                    data: chunk_data(&record),
+                    data: chunk_data(record),
                 })),
                 (Read::Bundle { shared, body_was_sent }, _) => {
                     let StoredBundle { envelope, received_at, received_after, ground, body } =
-                        StoredBundle::parse(record, body.as_ref());
+                        StoredBundle::parse(record, body);
                     parts.push(Part::Copy(pb::Copy {
                         envelopes: vec![envelope.bytes().clone()],
                         body,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use postern_wire::BootTime;
+use slab::Slab;
 
 use super::stretch::Stretch;
 use crate::Location;
@@ -23,6 +24,7 @@ pub(super) enum Content {
 }
 
 struct Kept {
+    extent: Location,
     content: Content,
     /// Those that have yet to be asked for.
     records: u64,
@@ -30,7 +32,10 @@ struct Kept {
 
 #[derive(Default)]
 pub(super) struct Fetched {
-    extents: BTreeMap<Location, Kept>,
+    kept: Slab<Kept>,
+    extents: BTreeMap<Location, usize>,
+    /// What was last found in `kept`. A drain takes envelopes from one extent, and their bodies from another.
+    recent: [usize; 2],
     arrivals: VecDeque<(BootTime, Location)>,
     bytes: usize,
 }
@@ -38,24 +43,41 @@ pub(super) struct Fetched {
 impl Fetched {
     /// Returns whether the extent has to be read.
     pub(super) fn expect(&mut self, extent: Location, records: u64) -> bool {
-        if let Some((_, kept)) = self.around(extent) {
-            kept.records += records;
+        if let Some(index) = self.around(extent) {
+            self.kept[index].records += records;
             return false;
         }
-        self.extents.insert(extent, Kept { content: Content::Awaited(Vec::new()), records });
+        self.keep(Kept { extent, content: Content::Awaited(Vec::new()), records });
         true
     }
 
-    fn around(&mut self, at: Location) -> Option<(Location, &mut Kept)> {
-        let earlier = self.extents.range_mut(..=Location { bytes: u32::MAX, ..at }).rev();
-        let mut near = earlier.take(OVERLAPS_MAX).map(|(extent, kept)| (*extent, kept));
-        near.find(|(extent, _)| extent.segment == at.segment && at.end() <= extent.end())
+    fn keep(&mut self, kept: Kept) {
+        self.extents.insert(kept.extent, self.kept.insert(kept));
+    }
+
+    fn remove(&mut self, extent: Location) -> Option<Kept> {
+        self.extents.remove(&extent).map(|index| self.kept.remove(index))
+    }
+
+    fn around(&mut self, at: Location) -> Option<usize> {
+        let holds = |extent: &Location| {
+            extent.segment == at.segment && extent.offset <= at.offset && at.end() <= extent.end()
+        };
+        let is_around = |index: &usize| self.kept.get(*index).is_some_and(|kept| holds(&kept.extent));
+        let index = self.recent.into_iter().find(is_around).or_else(|| {
+            let earlier = self.extents.range(..=Location { bytes: u32::MAX, ..at }).rev();
+            earlier.take(OVERLAPS_MAX).find(|(extent, _)| holds(extent)).map(|(_, index)| *index)
+        })?;
+        if index != self.recent[0] {
+            self.recent = [index, self.recent[0]];
+        }
+        Some(index)
     }
 
     /// Shows `take` the extent that holds the record, if any.
     pub(super) fn take<T>(&mut self, at: Location, take: impl FnOnce(&mut Content) -> T) -> Option<T> {
-        let (extent, kept) = self.around(at)?;
-        let taken = take(&mut kept.content);
+        let kept = self.around(at).map(|index| &mut self.kept[index])?;
+        let (extent, taken) = (kept.extent, take(&mut kept.content));
         kept.records = kept.records.saturating_sub(1);
         if kept.records == 0 {
             self.forget(extent);
@@ -65,12 +87,12 @@ impl Fetched {
 
     /// Returns the records that have waited for it. Without `data` the read has failed.
     pub(super) fn arrive(&mut self, now: BootTime, extent: Location, data: Option<Stretch>) -> Waiting {
-        let Some(Kept { content: Content::Awaited(waiting), records }) = self.extents.remove(&extent) else {
+        let Some(Kept { content: Content::Awaited(waiting), records, .. }) = self.remove(extent) else {
             unreachable!("an extent is read once for each time that it is expected")
         };
         if let Some(data) = data.filter(|_| records > 0) {
             self.bytes += data.bytes();
-            self.extents.insert(extent, Kept { content: Content::Read(data), records });
+            self.keep(Kept { extent, content: Content::Read(data), records });
             self.arrivals.push_back((now, extent));
             self.forget_old(now);
         }
@@ -86,9 +108,11 @@ impl Fetched {
     }
 
     fn forget(&mut self, extent: Location) {
-        if let Some(Kept { content: Content::Read(data), .. }) = self.extents.get(&extent) {
+        if let Some(Kept { content: Content::Read(data), .. }) =
+            self.extents.get(&extent).map(|index| &self.kept[*index])
+        {
             self.bytes -= data.bytes();
-            self.extents.remove(&extent);
+            self.remove(extent);
         }
     }
 }

@@ -31,13 +31,14 @@ pub(super) struct Stretch {
     data: Bytes,
     /// In its segment.
     offset: u32,
+    salt: u64,
     /// So much of the data is known to be intact.
     sound_bytes: usize,
 }
 
 impl Stretch {
-    pub(super) fn new(data: Bytes, offset: u32, soundness: Option<Soundness>) -> Self {
-        Self { data, offset, sound_bytes: soundness.map_or(0, |it| it.0.load(Ordering::Acquire)) }
+    pub(super) fn new(data: Bytes, offset: u32, salt: u64, soundness: Option<Soundness>) -> Self {
+        Self { data, offset, salt, sound_bytes: soundness.map_or(0, |it| it.0.load(Ordering::Acquire)) }
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -48,16 +49,16 @@ impl Stretch {
     pub(super) fn part(&self, at: Location) -> Option<Self> {
         let start = (at.offset - self.offset) as usize;
         let data = self.data.slice_ref(self.data.get(start..start + at.framed_bytes() as usize)?);
-        Some(Self { data, offset: at.offset, sound_bytes: self.sound_bytes.saturating_sub(start) })
+        Some(Self { data, offset: at.offset, sound_bytes: self.sound_bytes.saturating_sub(start), ..*self })
     }
 
     /// `None` if it is damaged. One that `may_share` keeps all of the read in memory.
-    pub(super) fn record(&self, at: Location, salt: u64, may_share: bool) -> Option<Bytes> {
+    pub(super) fn record(&self, at: Location, may_share: bool) -> Option<Bytes> {
         let start = (at.offset - self.offset) as usize;
         let end = start + at.framed_bytes() as usize;
         let record = match self.data.get(start..)? {
             _ if end <= self.sound_bytes.min(self.data.len()) => &self.data[start + HEADER_BYTES..end],
-            rest => record::read(rest, salt, at.offset)?,
+            rest => record::read(rest, self.salt, at.offset)?,
         };
         self.data.get(end..end + WARMED_BYTES).into_iter().for_each(postern_sys::prefetch);
         let is_alone = end - start == self.data.len();

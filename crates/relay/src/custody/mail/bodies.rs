@@ -12,9 +12,9 @@ use postern_wire::{BootTime, BundleId, DeviceId, IdMap, Lane, Partition};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::Free;
 use super::record::{self, BodyKey};
 use super::usage::Accounts;
+use super::{Entry, Free};
 use crate::work::counted;
 
 /// How long an envelope may take to follow its body on one link.
@@ -91,6 +91,11 @@ impl Bodies {
 
     pub(crate) fn get(&self, index: usize) -> &Body {
         &self.all[index]
+    }
+
+    /// Brings these entries' bodies into the processor's cache together.
+    pub(super) fn warm(&self, entries: &[Entry]) {
+        entries.iter().filter_map(Entry::body).for_each(|index| postern_sys::prefetch(self.get(index)));
     }
 
     pub(super) fn of_sender_after(

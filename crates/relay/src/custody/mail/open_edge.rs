@@ -88,15 +88,18 @@ impl OpenEdge<'_> {
         let Edge { queue: Some(queue), partition, terms, lane, .. } = self.edge else {
             return 0;
         };
-        let (mut bundles, mut shrunk, mut bytes, mut shelf_bytes, mut own_bytes) = (0, 0, 0, 0, 0);
-        remove(queue, &mut |entry: Entry| {
-            bundles += 1;
+        let mut entries = SmallVec::<[Entry; 32]>::new();
+        remove(queue, &mut |entry| entries.push(entry));
+        self.bodies.warm(&entries);
+        self.store.give_up_secrets(entries.iter().map(|entry| entry.at), subject(terms.grant));
+        let (bundles, mut shrunk, mut bytes, mut shelf_bytes, mut own_bytes) =
+            (entries.len() as u64, 0, 0, 0, 0);
+        for entry in &entries {
             shrunk += u64::from(entry.is_shrunk());
-            bytes += weight(self.bodies, &entry);
+            bytes += weight(self.bodies, entry);
             own_bytes += u64::from(entry.at.bytes());
-            self.store.give_up_secret(entry.at, subject(terms.grant));
-            shelf_bytes += release(self.bodies, self.store, free, &entry, *partition);
-        });
+            shelf_bytes += release(self.bodies, self.store, free, entry, *partition);
+        }
         self.usage.envelopes.refund_all(terms.sender, *lane, bundles, own_bytes);
         queue.bundles -= bundles;
         queue.shrunk -= shrunk;

@@ -123,9 +123,11 @@ impl Mail {
             let entries = edge.by_ref().take(TURN_RECORDS as usize).map(|(_, entry)| entry);
             let turn = SmallVec::<[Entry; TURN_RECORDS as usize]>::from_iter(entries);
             edges.extend((turn.len() == turn.capacity()).then_some(edge));
+            self.bodies.warm(&turn);
             // Neighbours on the disk come together, which leaves little to sort.
             let bodies = turn.iter().filter_map(|entry| self.small_body(entry));
-            Some(Vec::from_iter(turn.iter().map(|entry| entry.at).chain(bodies)))
+            let records = turn.iter().map(|entry| entry.at).chain(bodies);
+            Some(SmallVec::<[Location; 2 * TURN_RECORDS as usize]>::from_iter(records))
         });
         let records = turns.flatten();
         Prefetch::of(records.take(PLANNED_RECORDS_MAX))
