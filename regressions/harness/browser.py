@@ -107,6 +107,13 @@ class Phone:
         )
         self.run("await page.goto($[0])", self.url + place)
 
+    def keep_data(self) -> None:
+        """As for an installed app. Otherwise Chromium deletes the app's data once a full disk fails a write of its own."""
+        durable = {"durable_storage": {f"{self.url.rstrip('/')},*": {"setting": 1}}}
+        (self.profile / "Default").mkdir(parents=True, exist_ok=True)
+        settings = {"profile": {"content_settings": {"exceptions": durable}}}
+        (self.profile / "Default/Preferences").write_text(json.dumps(settings))
+
     def signal(self, number: int) -> None:
         """To all of the browser's processes."""
         if self.pid:
@@ -185,7 +192,8 @@ class Phone:
 
     def back(self) -> None:
         self.run("""
-            if (await page.locator(".has-open").count()) await page.getByRole("button", { name: "Back" }).click();
+            const back = page.getByRole("button", { name: "Back", exact: true });
+            if (await page.locator(".has-open").count()) await back.click();
             await page.getByRole("navigation").waitFor();
         """)
 

@@ -24,7 +24,12 @@ from harness.command import MIB, need, wait_for
 
 
 def fill_her_disk(deploy, control):
-    net, ana = team(deploy, prepare=lambda phone: phone.net.mount(phone.profile, 192))
+    def prepare(phone):
+        phone.net.mount(phone.profile, 192)
+        phone.keep_data()
+
+    net, ana = team(deploy, prepare=prepare)
+    need(ana.run("return page.evaluate(() => navigator.storage.persisted())"), "the browser may delete her data")
     file = net.root / "map.pdf"
     file.write_bytes(os.urandom(8 * MIB))
     for text in ("The convoy's route", "The convoy leaves at dawn"):
