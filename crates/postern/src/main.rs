@@ -121,6 +121,8 @@ enum Command {
     Gateway(field::gateway::Options),
     /// Serve the duty desk: a web page for several officers, beside a gateway
     Desk(field::desk::Options),
+    /// Serve the web app's files to phones
+    App(field::app::Options),
     /// List or remove the gateway's named consumers
     Consumers(field::consumers::Options),
     /// Show or change this device's stored settings
@@ -179,6 +181,7 @@ fn run(command: Command, context: &Context) -> Result<()> {
         Command::Gateway(options) => field::gateway::run(options, context),
         Command::Consumers(options) => field::consumers::run(options, context),
         Command::Desk(options) => field::desk::run(options, context),
+        Command::App(options) => field::app::run(options, context),
         Command::Settings(options) => field::settings::run(options, context),
         Command::Wipe(options) => field::wipe::run(options, context),
         Command::Completions { shell } => {

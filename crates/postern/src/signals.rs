@@ -14,6 +14,7 @@ pub(crate) fn prepare_for(command: &Command) -> std::io::Result<()> {
         Command::Relay(relay::Command::Run(_)) | Command::Gateway(_) => (true, true),
         Command::Authority(authority::Command::Run { .. })
         | Command::PushBridge(push_bridge::Command::Run { .. })
+        | Command::App(_)
         | Command::AdminApi(_) => (true, false),
         Command::Desk(options) => (options.is_server(), false),
         Command::Demo | Command::Dev(_) => (false, true),

@@ -1,6 +1,5 @@
 //! `postern desk`: the duty desk, its standby, its officers and its backups.
 
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use postern_operator::parse_duration;
 use postern_rest::Listen;
 use serde_json::json;
 
+use super::serving::{announce, bind};
 use crate::context::Context;
 use crate::exit::bad_input;
 use crate::options::name;
@@ -209,19 +209,12 @@ impl Server {
             bad_input("keep the key outside --dir, or each copy of that folder can be read")
         );
         let key = Key::new(&super::read_store_key(path)?);
-        let blame =
-            |it: io::Error| if it.kind() == ErrorKind::InvalidInput { bad_input(it) } else { it.into() };
-        Ok((self.listen.bind().map_err(blame)?, key))
+        Ok((bind(&self.listen)?, key))
     }
 }
 
 fn in_full(error: anyhow::Error) -> anyhow::Error {
     bad_input(format!("{error:#}"))
-}
-
-fn announce(what: &str, server: &postern_http::Server, context: &Context) -> Result<()> {
-    let url = server.url()?;
-    context.out.result(&json!({ "event": "ready", "url": url }), format!("{what} is ready at {url}"))
 }
 
 /// So the gateway's own file of tokens will do.

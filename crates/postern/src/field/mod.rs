@@ -1,5 +1,6 @@
 //! A device for the terminal and for scripts, on the library that apps use.
 
+pub(crate) mod app;
 pub(crate) mod cancel;
 pub(crate) mod confirm;
 pub(crate) mod consumers;
@@ -19,6 +20,7 @@ pub(crate) mod resend;
 mod saver;
 pub(crate) mod send;
 mod sent_files;
+mod serving;
 pub(crate) mod settings;
 pub(crate) mod unsent;
 pub(crate) mod wipe;
