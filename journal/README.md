@@ -146,6 +146,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One scheduler for each link](one-scheduler.md)
 - [Converting a phone's store: alone, and in steps](converting-a-phones-store.md)
 - [The web app: one log twice, and a clock that sleeps](web-app.md)
+- [An SOS from the app](sos-in-the-app.md)
 - [The app says who has a message, and only what it can prove](app-says-who-has-it.md)
 - [Doubt is part of each answer](doubt.md)
 

@@ -1,7 +1,7 @@
 // What passes between the page, the worker and the engine. `protocol.rs` and `view.rs` in `crates/app` explain it.
 
 export interface Chat {
-  kind: "mission" | "contact";
+  kind: "mission" | "contact" | "sos";
   name: string;
 }
 
@@ -9,8 +9,14 @@ export type Request =
   | { scan: { width: number } }
   | { join: { invite: string; secret: string; passkey: string | null } }
   | { unlock: { secret: string } }
+  | { lock: object }
   | { erase: object }
-  | { look: { search: string; chat: Chat | null } & Stretch }
+  | { prefer: Preferences }
+  | { sos: { text: string; fix?: Fix } }
+  | { end_sos: { text: string } }
+  | { check_in: { chat: Chat; fix: Fix } }
+  | { take_back: { chat: Chat; number: number; text: string } }
+  | { look: { search: string; lists_orders: boolean; chat: Chat | null } & Stretch }
   | { send: { chat: Chat; text: string; reply_to?: string; ask_ack: boolean; draft?: number } }
   | { send_again: { chat: Chat; number: number } }
   | { withdraw: { chat: Chat; number: number } }
@@ -32,6 +38,27 @@ export type Request =
   | { redial: object }
   | { wake: { token: string | null } };
 
+export interface Preferences {
+  lock_after_s: number;
+  keep_for_s: number;
+  sos_to: Chat[];
+  sos_has_position: boolean;
+}
+
+export interface Position {
+  lat: number;
+  lon: number;
+  accuracy?: number;
+  at?: number;
+}
+
+export interface Fix {
+  lat: number;
+  lon: number;
+  accuracy: number;
+  age_ms: number;
+}
+
 export interface Stretch {
   anchor: number;
   before: number;
@@ -46,7 +73,7 @@ export interface Written {
 
 export type View =
   | { screen: "welcome" }
-  | { screen: "locked"; passkey: string | null }
+  | { screen: "locked"; passkey: string | null; sends_sos: boolean }
   | { screen: "joining"; link: Link; is_refused: boolean }
   | ({ screen: "home" } & Home)
   | { screen: "revoked" }
@@ -59,12 +86,39 @@ export interface Home {
   unread: number;
   is_woken: boolean;
   fetches_unasked: boolean;
+  preferences: Preferences;
+  sos_reach: Names;
+  open_sos: OpenSos | null;
+  has_unsent_sos: boolean;
   chats: Row[];
   has_more_chats: boolean;
+  found: Found[];
+  has_found_more: boolean;
   elsewhere: Elsewhere[];
   refused: Chat[];
   open: Open | null;
 }
+
+export interface Names {
+  names: string[];
+  more: number;
+}
+
+export interface OpenSos {
+  tone: Tone;
+  takers: [string, string | null][];
+}
+
+export interface Found {
+  chat: Chat;
+  number: number;
+  entry: Entry;
+  call: Call | null;
+  lapse: Lapse | null;
+  answers: [number, number] | null;
+}
+
+export type Lapse = "sure" | "maybe";
 
 export interface Link {
   state: string;
@@ -80,6 +134,7 @@ export interface Row {
   is_held: boolean;
   last: Entry | null;
   tone: Tone | null;
+  givers: Names;
 }
 
 export interface Elsewhere {
@@ -90,12 +145,13 @@ export interface Elsewhere {
 }
 
 export type Call =
-  "urgent" | "acknowledge" | "unstopped" | "stopped_late" | "unsent" | "undelivered" | "unsure" | "unread";
+  "sos" | "urgent" | "acknowledge" | "unstopped" | "stopped_late" | "unsent" | "undelivered" | "unsure" | "unread";
 
 export interface Open {
   chat: Chat;
   reach: number;
   members: string[];
+  givers: Names;
   is_held: boolean;
   awaits_sender: boolean;
   count: number;
@@ -114,9 +170,10 @@ export interface Shown {
   quote: Entry | null;
   fates: Fate[];
   files: ShownFile[];
-  lapse: "sure" | "maybe" | null;
+  lapse: Lapse | null;
   can_reply: boolean;
   can_ack: boolean;
+  can_leave: boolean;
   can_dismiss: boolean;
   is_kept: boolean;
 }
@@ -141,14 +198,25 @@ export interface Entry {
   expires_at?: number;
   id?: string;
   from?: string;
-  message: { text?: string; reply_to?: string; ack?: string; ask_ack?: true };
+  message: {
+    text?: string;
+    reply_to?: string;
+    ack?: string;
+    ask_ack?: true;
+    sos?: true;
+    taken_up?: true;
+    by?: string;
+    position?: Position;
+  };
   attachment?: Attachment;
   files?: NamedFile[];
   notice?: { reason: string; count: number; at_least: boolean; may_be_elsewhere?: boolean };
   late?: true;
   maybe_late?: true;
   urgent?: true;
+  own_ack?: string;
   is_sent_again?: true;
+  is_taken_back?: true;
   is_from_removed_phone?: true;
   late_stop?: "calling" | "dismissed";
 }
@@ -164,7 +232,7 @@ export interface Fate {
   names: string[];
 }
 
-export type Tone = "failed" | "unsure" | "waiting" | "sent" | "delivered" | "acknowledged";
+export type Tone = "failed" | "unsure" | "waiting" | "replaced" | "sent" | "delivered" | "acknowledged";
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 

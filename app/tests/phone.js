@@ -133,6 +133,21 @@ export class Phone {
     await chooser.setFiles(Object.entries(files).map(([name, buffer]) => ({ name, mimeType: "", buffer })));
   }
 
+  /** The button that calls for help, for as long as that takes. */
+  async holdForSos() {
+    await this.page.locator(".hold").hover();
+    await this.page.mouse.down();
+    await this.page.getByRole("dialog").waitFor({ state: "detached" });
+    await this.page.mouse.up();
+  }
+
+  /** Chooses a time that the settings do not offer, since no test can wait for days. */
+  async chooseSeconds(label, seconds) {
+    const select = this.page.getByLabel(label);
+    await select.evaluate((it, value) => it.add(new Option("", value)), seconds);
+    await select.selectOption(String(seconds));
+  }
+
   messages() {
     return this.page.locator("article .text").allTextContents();
   }

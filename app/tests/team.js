@@ -1,12 +1,14 @@
 // One test's share of a cluster: a mission, its desk on the command line, a server of the app, and phones.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import { serveApp } from "../tools/local.js";
+import { serveApp, TARGET } from "../tools/local.js";
 import { Phone } from "./phone.js";
 
 export class Team {
   phones = [];
+  servers = [];
 
   /** Every name ends in `suffix`, which keeps teams apart. */
   static async start(cluster, suffix, [mission, desk] = ["ridge", "hq"]) {
@@ -86,12 +88,55 @@ export class Team {
     return phone;
   }
 
+  /** From now on phones load the app from `postern app`, as the package serves it. */
+  async useAppServer(...options) {
+    const url = await this.#serve("app", "--dir", `${TARGET}/app`, ...this.#tls(), ...options);
+    this.site.url = `${url.replace("127.0.0.1", "localhost")}/`;
+  }
+
+  /** Puts the duty desk in the place of the command. Returns the browser of the officer Dana, who has logged in. */
+  async startDutyDesk() {
+    const [tokens, key, dir] = ["tokens", "key", "history"].map((name) => `${this.cluster.dir}/${name}${this.suffix}`);
+    for (const file of [tokens, key]) fs.writeFileSync(file, randomBytes(32).toString("hex"), { mode: 0o600 });
+    const [{ token }] = await this.admin("desk", "officer", "add", "Dana", "--dir", dir);
+    const gateway = await this.#serve("--home", this.hq, "gateway", "--token-file", tokens, "--consumer", "desk");
+    const url = await this.#serve(
+      "desk",
+      "--dir",
+      dir,
+      ...this.#tls(),
+      "--key-file",
+      key,
+      "--gateway",
+      gateway,
+      "--token-file",
+      tokens,
+    );
+    const dana = await this.phone("dana", { viewport: { width: 1280, height: 800 } }).start(url);
+    await dana.page.locator("input.name").fill("Dana");
+    await dana.page.locator("input.token").fill(token);
+    await dana.tap("Log in");
+    await dana.sees("Live");
+    return dana;
+  }
+
+  #tls() {
+    return ["--tls-cert", `${this.cluster.dir}/cluster/wss.crt`, "--tls-key", `${this.cluster.dir}/cluster/wss.key`];
+  }
+
+  async #serve(...words) {
+    const server = await this.cluster.serve(...words, "--listen", "127.0.0.1:0");
+    this.servers.push(server);
+    return server.url;
+  }
+
   async awaitContact(home, name) {
     while (!(await this.admin("--home", home, "contacts")).some((it) => it.name === name && it.joined));
   }
 
   async stop() {
     await Promise.all(this.phones.map((phone) => phone.close()));
+    await Promise.all(this.servers.map((server) => server.stop()));
     this.site.stop();
     assert.deepEqual(
       this.phones.flatMap((phone) => phone.errors),

@@ -47,6 +47,14 @@ export async function startCluster(host) {
     dir,
     tls: { cert: fs.readFileSync(`${dir}/cluster/wss.crt`), key: fs.readFileSync(`${dir}/cluster/wss.key`) },
     run: (...words) => promisify(execFile)(POSTERN, words, { env, cwd: dir, maxBuffer: Infinity }),
+    /** For a command that prints its address once it is ready. */
+    async serve(...words) {
+      const server = spawn(POSTERN, ["--json", ...words], { env, cwd: dir, stdio: ["ignore", "pipe", "ignore"] });
+      const exited = once(server, "exit").then(() => []);
+      const [line] = await Promise.race([once(server.stdout, "data"), exited]);
+      if (!line) throw new Error(`postern ${words.join(" ")} has not started`);
+      return { url: JSON.parse(line).url, stop: () => (server.kill("SIGKILL"), exited) };
+    },
     nodes: (role) => JSON.parse(fs.readFileSync(`${dir}/cluster/cluster.json`)).nodes.filter((it) => it.role === role),
     restart: (meanwhile) => end().then(meanwhile).then(start),
     stop: () => end().then(() => fs.rmSync(dir, { recursive: true, force: true })),

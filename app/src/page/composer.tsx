@@ -13,11 +13,13 @@ export function Composer({
   reach,
   quote,
   onSent,
+  onCheckIn,
 }: {
   draft: Draft;
   reach: number;
   quote: (id: string) => Entry | null;
   onSent: () => void;
+  onCheckIn: () => void;
 }) {
   const { text, asksAck, replyTo, files, shrinksPhotos, missing, stored, refusal, isUnsaved } = draft.use();
   const chooser = useRef<HTMLInputElement>(null);
@@ -55,7 +57,7 @@ export function Composer({
           <IconButton icon="close" label={t("write.no_reply")} onClick={() => draft.edit({ replyTo: undefined })} />
         </div>
       )}
-      {replyTo && draft.chat.kind === "mission" && <p class="flag">{t("write.to_all", { count: reach })}</p>}
+      {replyTo && draft.chat.kind !== "contact" && <p class="flag">{t("write.to_all", { count: reach })}</p>}
       {missing.length > 0 && (
         <div class="line">
           <p class="flag names" tabindex={0}>
@@ -135,6 +137,7 @@ export function Composer({
             if (event.key === "Enter" && !event.shiftKey && !event.isComposing && hasKeyboard.matches) submit(event);
           }}
         />
+        {!text && reach > 0 && <IconButton icon="position" label={t("position.check_in")} onClick={onCheckIn} />}
         <button class="round main" aria-label={t("write.send")} title={t("write.send")}>
           <Icon name="send" />
         </button>

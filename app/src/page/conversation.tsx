@@ -1,12 +1,14 @@
-import { Fragment } from "preact";
+import { Fragment, type ComponentChildren } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Call, Entry, Open, Stretch } from "../protocol";
+import type { Call, Chat, Entry, Found, Open, OpenSos, Stretch } from "../protocol";
 import { Composer } from "./composer";
-import { draftOf } from "./drafts";
+import { draftOf, keyOf } from "./drafts";
 import { ask } from "./engine";
 import { EntryView } from "./entry";
-import { CallButton, Dialog, Icon, IconButton, isUrgent, useAction, useFocus } from "./parts";
+import { CallButton, Dialog, Icon, IconButton, isUrgent, useAction, useFocus, usePreferences } from "./parts";
+import { CheckIn } from "./position";
 import { useReading } from "./reading";
+import { SosEnding } from "./sos";
 import { dayOf, isolated, isSameDay, listed, t } from "./words";
 
 const ENTRIES_STEP = 50;
@@ -60,6 +62,26 @@ function Deleting({ open, onClose, onDone }: { open: Open; onClose: () => void; 
   );
 }
 
+function SosChoice({ chat }: { chat: Chat }) {
+  const { preferences, prefer, problem } = usePreferences();
+  const others = preferences?.sos_to.filter((it) => keyOf(it) !== keyOf(chat)) ?? [];
+  const isChosen = others.length !== preferences?.sos_to.length;
+  return (
+    <>
+      <label class="check">
+        <input
+          type="checkbox"
+          checked={isChosen}
+          onChange={() => prefer({ sos_to: isChosen ? others : [...others, chat] })}
+        />
+        {t("sos.choose")}
+      </label>
+      <p class="fate">{t("sos.choose_advice")}</p>
+      {problem}
+    </>
+  );
+}
+
 export function Conversation(props: {
   open: Open;
   stretch: Stretch;
@@ -68,12 +90,21 @@ export function Conversation(props: {
   /** A mission's message that she has come here to answer. */
   answered?: Entry;
   onReplyToSender: (entry: Entry) => void;
+  /** What a search has led her to. */
+  sought?: Found;
+  openSos: OpenSos | null;
+  sosButton: ComponentChildren;
 }) {
-  const { open, stretch, onStretch, onBack, answered, onReplyToSender } = props;
+  const { open, stretch, onStretch, onBack, answered, onReplyToSender, sought, openSos, sosButton } = props;
   const { chat, entries } = open;
   const [firstUnread] = useState(entries.find((it) => it.is_unread)?.number);
-  const [dialog, setDialog] = useState<"details" | "deleting">();
-  const { scroller, review, inSight, goTo, hold } = useReading(open, (number) => onStretch(stretchAt(number)));
+  const [dialog, setDialog] = useState<"details" | "deleting" | "check_in">();
+  const { scroller, review, inSight, goTo, hold } = useReading(
+    open,
+    (number) => onStretch(stretchAt(number)),
+    sought?.number,
+  );
+  useLayoutEffect(() => sought && goTo(sought.number), [sought]);
   const draft = draftOf(open);
   const replyHere = ({ id }: Entry) => draft.edit({ replyTo: id });
   useLayoutEffect(() => answered && replyHere(answered), [answered]);
@@ -91,7 +122,10 @@ export function Conversation(props: {
   };
   const heading = useFocus<HTMLHeadingElement>();
   const names = listed(open.members) + (open.reach > open.members.length ? "…" : "");
-  const audience = chat.kind === "mission" && open.reach > 0 && t("chat.reach", { count: open.reach, names });
+  const goesTo = t("chat.reach", { count: open.reach, names });
+  const audience = chat.kind !== "contact" && open.reach > 0 && goesTo;
+  const givers =
+    open.givers.names.length > 0 && t("chat.givers", { names: listed(open.givers.names, open.givers.more) });
   const toEnd = () => scroller.current?.scrollTo({ top: scroller.current.scrollHeight });
 
   return (
@@ -99,8 +133,9 @@ export function Conversation(props: {
       <div class="bar">
         <IconButton icon="back" label={t("chat.back")} onClick={onBack} />
         <h1 ref={heading} tabindex={-1}>
-          {isolated(chat.name)} <small>{audience}</small>
+          {isolated(chat.name)} <small>{audience || givers}</small>
         </h1>
+        {sosButton}
         <IconButton icon="info" label={t("chat.details")} onClick={() => setDialog("details")} />
       </div>
       <div
@@ -124,12 +159,14 @@ export function Conversation(props: {
                   draft={draft}
                   shown={shown}
                   canWrite={open.reach > 0}
-                  onReply={chat.kind === "mission" ? onReplyToSender : replyHere}
+                  isSought={shown.number === sought?.number}
+                  onReply={chat.kind !== "contact" ? onReplyToSender : replyHere}
                   onReplyToAll={chat.kind === "mission" ? replyHere : undefined}
                 />
               </Fragment>
             );
           })}
+          {chat.kind === "sos" && openSos && <SosEnding isTakenUp={openSos.takers.length > 0} />}
           {open.is_held && (
             <p class="notice">
               <Icon name="waiting" />
@@ -143,18 +180,29 @@ export function Conversation(props: {
       </div>
       {open.reach === 0 && <p class="composer aside">{t("chat.cannot_write", { name: isolated(chat.name) })}</p>}
       {(open.reach > 0 || !draft.isEmpty()) && (
-        <Composer draft={draft} reach={open.reach} quote={quote} onSent={toEnd} />
+        <Composer
+          draft={draft}
+          reach={open.reach}
+          quote={quote}
+          onSent={toEnd}
+          onCheckIn={() => setDialog("check_in")}
+        />
       )}
       {dialog === "details" && (
         <Dialog title={isolated(chat.name)} onClose={() => setDialog(undefined)}>
           {audience && <p>{audience}</p>}
+          {givers && <p>{givers}</p>}
           <p>{t("chat.validity")}</p>
+          {chat.kind !== "sos" && open.reach > 0 && <SosChoice chat={chat} />}
           {open.count > 0 && (
             <button class="quiet" onClick={() => setDialog("deleting")}>
               {t("forget.label")}
             </button>
           )}
         </Dialog>
+      )}
+      {dialog === "check_in" && (
+        <CheckIn chat={chat} audience={goesTo} onClose={() => setDialog(undefined)} onSent={toEnd} />
       )}
       {dialog === "deleting" && <Deleting open={open} onClose={() => setDialog(undefined)} onDone={onBack} />}
     </>

@@ -5,6 +5,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Link } from "../protocol";
 import { ask, start } from "./engine";
 import { linkedInvite, restart } from "./invite";
+import { hasUnsentSos } from "./locking";
 import { Erase, erase, Icon, LanguageChoice, LinkState, Problem, useAction, useFocus } from "./parts";
 import { makePasskey, mayHavePasskey, secretOf } from "./passkey";
 import { Scanner } from "./scanner";
@@ -16,6 +17,7 @@ const isOutsideAppleApp = "standalone" in navigator && !navigator.standalone && 
 
 function Gate({ title, children }: { title: string; children?: ComponentChildren }) {
   const heading = useFocus<HTMLHeadingElement>();
+  const mayUpdate = !hasUnsentSos.use();
   useEffect(() => document.querySelector<HTMLElement>("[autofocus]")?.focus(), []);
   return (
     <main class="gate">
@@ -27,7 +29,7 @@ function Gate({ title, children }: { title: string; children?: ComponentChildren
         {title}
       </h1>
       {children}
-      {update.use() && <button onClick={takeUpdate}>{t("update.take")}</button>}
+      {update.use() && mayUpdate && <button onClick={takeUpdate}>{t("update.take")}</button>}
     </main>
   );
 }
@@ -129,11 +131,12 @@ export function Welcome() {
   );
 }
 
-export function Locked({ passkey }: { passkey: string | null }) {
+export function Locked({ passkey, sendsSos }: { passkey: string | null; sendsSos: boolean }) {
   const { run, isBusy, problem } = useAction();
   const unlock = (secret: string) => ask({ unlock: { secret } });
   return (
     <Gate title={t("unlock.title")}>
+      {(hasUnsentSos.use() || sendsSos) && <Problem>{t(sendsSos ? "sos.waiting" : "sos.locked")}</Problem>}
       {linkedInvite.use() && <p>{t("unlock.first")}</p>}
       {problem}
       {passkey ? (

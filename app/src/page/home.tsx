@@ -2,38 +2,19 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Call, Chat, Elsewhere, Entry, Home as HomeView, Row } from "../protocol";
+import type { Call, Chat, Elsewhere, Entry, Found, Home as HomeView, Row } from "../protocol";
 import { Conversation, stretchAt } from "./conversation";
 import { keyOf, refusedChats } from "./drafts";
-import { ask, suggest } from "./engine";
+import { suggest } from "./engine";
 import { summaryOf } from "./entry";
-import { hasDeclinedInvite, linkedInvite, restart } from "./invite";
-import {
-  CallButton,
-  CallWords,
-  Dialog,
-  Erase,
-  Icon,
-  IconButton,
-  isUrgent,
-  LanguageChoice,
-  LinkState,
-  UnreadCount,
-  useAction,
-} from "./parts";
-import { announce, pushKey, renewSubscription, subscribe, unsubscribe } from "./push";
-import {
-  askForLastingStorage,
-  cannotStartOffline,
-  fate,
-  installOffer,
-  mayBeEvicted,
-  takeUpdate,
-  update,
-} from "./upkeep";
+import { FoundList } from "./found";
+import { hasDeclinedInvite, linkedInvite } from "./invite";
+import { CallButton, CallWords, Icon, IconButton, isUrgent, LinkState, UnreadCount } from "./parts";
+import { announce, renewSubscription } from "./push";
+import { Install, Settings } from "./settings";
+import { SOS_CHAT, SosButton, SosDialog, SosState } from "./sos";
+import { askForLastingStorage, cannotStartOffline, fate, mayBeEvicted, takeUpdate, update } from "./upkeep";
 import { isolated, listed, t, timeOrDateOf } from "./words";
-
-const CHATS_WITHOUT_SEARCH_MAX = 8;
 
 type Destination = Pick<Row, "chat" | "count" | "unread">;
 type Called = Omit<Elsewhere, "first"> & { call: Call; to: Destination };
@@ -43,9 +24,13 @@ export function Home({ home }: { home: HomeView }) {
   const [chat, setChat] = useState<Chat | null>(null);
   const [stretch, setStretch] = useState(stretchAt(0));
   const [answered, setAnswered] = useState<Entry>();
-  const [showsSettings, setShowsSettings] = useState(false);
+  const [listsOrders, setListsOrders] = useState(false);
+  const [sought, setSought] = useState<Found>();
+  const [dialog, setDialog] = useState<"settings" | "sos">();
   const opener = useRef<HTMLElement>(null);
   const open = chat && keyOf(home.open?.chat) === keyOf(chat) ? home.open : null;
+  const chats = listsOrders ? [] : home.chats;
+  const sosButton = <SosButton onClick={() => setDialog("sos")} />;
   const refused = refusedChats.use().find((it) => keyOf(it) !== keyOf(chat));
   // The list has its own counts. But she may have scrolled or searched it, and on a phone a conversation hides it.
   const calls: Called[] = home.elsewhere
@@ -56,7 +41,10 @@ export function Home({ home }: { home: HomeView }) {
     calls.push({ call: "unsent", to, names: [refused.name], more: 0, unread: to.unread });
   }
 
-  useLayoutEffect(() => suggest({ look: { search, chat, ...stretch } }), [search, chat, stretch]);
+  useLayoutEffect(
+    () => suggest({ look: { search, lists_orders: listsOrders, chat, ...stretch } }),
+    [search, listsOrders, chat, stretch],
+  );
   useEffect(() => void (chat ?? opener.current?.focus()), [chat]);
   useLayoutEffect(() => void (home.is_woken && home.unread > 0 && document.hidden && announce()), [home.unread]);
   useEffect(() => {
@@ -80,13 +68,29 @@ export function Home({ home }: { home: HomeView }) {
     setAnswered(entry);
   }
 
-  function choose(row: Destination, button: HTMLElement | null): void {
+  function show(chat: Chat, button: HTMLElement | null, found?: Found): void {
     if (!history.state) history.pushState("conversation", "");
     opener.current = button;
     setAnswered(undefined);
+    setSought(found);
+    setChat(chat);
+  }
+
+  function choose(row: Destination, button: HTMLElement | null): void {
+    show(row.chat, button);
     setSearch("");
-    setChat(row.chat);
     setStretch(stretchAt(row.count, row.unread));
+  }
+
+  /** The search stays, for her to come back to. */
+  function goTo(found: Found, button: HTMLElement): void {
+    show(found.chat, button, found);
+    setStretch(stretchAt(found.number));
+  }
+
+  function showSos(button: HTMLElement | null): void {
+    setDialog(undefined);
+    choose(destinationOf(SOS_CHAT), button);
   }
 
   return (
@@ -94,6 +98,7 @@ export function Home({ home }: { home: HomeView }) {
       <header>
         <LinkState link={home.link} unsent={home.unsent} />
         <div aria-live="polite">
+          {home.open_sos && <SosState sos={home.open_sos} onClick={showSos} />}
           {calls.map(({ call, to, names, more, unread }) => (
             <CallButton
               key={`${call} ${keyOf(to.chat)}`}
@@ -111,21 +116,30 @@ export function Home({ home }: { home: HomeView }) {
           <h1>
             Postern <small>{isolated(home.name)}</small>
           </h1>
-          <IconButton icon="menu" label={t("settings.title")} onClick={() => setShowsSettings(true)} />
+          {sosButton}
+          <IconButton icon="menu" label={t("settings.title")} onClick={() => setDialog("settings")} />
         </div>
         <div class="scroller">
-          {(search || home.chats.length > CHATS_WITHOUT_SEARCH_MAX) && (
+          <div class="line finding">
             <input
               type="search"
               aria-label={t("list.search")}
               placeholder={t("list.search")}
               autocomplete="off"
+              spellcheck={false}
               value={search}
               onInput={(event) => setSearch(event.currentTarget.value)}
             />
-          )}
+            <button
+              class={listsOrders ? "main" : ""}
+              aria-pressed={listsOrders}
+              onClick={() => setListsOrders(!listsOrders)}
+            >
+              {t("orders.label")}
+            </button>
+          </div>
           <ul>
-            {home.chats.map((row) => (
+            {chats.map((row) => (
               <li key={keyOf(row.chat)}>
                 <button
                   class={isUrgent(row.call) ? "row asks" : "row"}
@@ -137,9 +151,13 @@ export function Home({ home }: { home: HomeView }) {
               </li>
             ))}
           </ul>
-          {home.has_more_chats && <p class="aside">{t("list.more")}</p>}
-          {home.chats.length === 0 && <p class="aside">{t(search ? "list.none_found" : "list.empty")}</p>}
-          <Advice />
+          {home.has_more_chats && !listsOrders && <p class="aside">{t("list.more")}</p>}
+          <FoundList found={home.found} onChoose={goTo} />
+          {home.has_found_more && <p class="aside">{t("list.found_more")}</p>}
+          {chats.length + home.found.length === 0 && (
+            <p class="aside">{t(search ? "list.none_found" : listsOrders ? "orders.none" : "list.empty")}</p>
+          )}
+          <Advice mayUpdate={!home.has_unsent_sos} />
         </div>
       </nav>
       <main>
@@ -151,24 +169,32 @@ export function Home({ home }: { home: HomeView }) {
             stretch={stretch}
             onStretch={setStretch}
             answered={answered}
+            sought={sought}
+            openSos={home.open_sos}
+            sosButton={sosButton}
             onReplyToSender={replyToSender}
           />
         ) : (
           <p class="aside">{t("list.choose")}</p>
         )}
       </main>
-      {showsSettings && <Settings home={home} onClose={() => setShowsSettings(false)} />}
+      {dialog === "settings" && <Settings home={home} onClose={() => setDialog(undefined)} />}
+      {dialog === "sos" && <SosDialog home={home} onClose={() => setDialog(undefined)} onSent={() => showSos(null)} />}
     </div>
   );
 }
 
-function RowContent({ row: { chat, last, tone, unread, call, is_held } }: { row: Row }) {
+function RowContent({ row: { chat, last, tone, unread, call, is_held, givers } }: { row: Row }) {
   // Browsers let a name decide the line's direction, unless it is in a `bdi`.
   const sender = chat.kind === "mission" && last?.from && [<bdi>{isolated(last.from)}</bdi>, ": "];
+  const silence =
+    givers.names.length > 0
+      ? t("chat.givers", { names: listed(givers.names, givers.more) })
+      : t(chat.kind === "mission" ? "list.mission" : "list.contact");
   return (
     <>
       <span class={`avatar ${chat.kind}`} aria-hidden="true">
-        {chat.kind === "mission" ? <Icon name="mission" /> : ([...chat.name][0] ?? "?")}
+        {chat.kind === "contact" ? ([...chat.name][0] ?? "?") : <Icon name={chat.kind} />}
       </span>
       <span class="name">{isolated(chat.name)}</span>
       <span class="when">{last && timeOrDateOf(last.at)}</span>
@@ -178,7 +204,7 @@ function RowContent({ row: { chat, last, tone, unread, call, is_held } }: { row:
             <Icon name={tone} />
           </span>
         )}
-        {last ? <span dir="auto">{[sender, summaryOf(last)]}</span> : t(`list.${chat.kind}`)}
+        {last ? <span dir="auto">{[sender, summaryOf(last)]}</span> : <span>{silence}</span>}
       </span>
       <UnreadCount count={unread} />
       {call && call !== "unread" && (
@@ -205,12 +231,8 @@ function Note({ text, children }: { text: string; children?: ComponentChildren }
   );
 }
 
-function Install() {
-  const offer = installOffer.use();
-  return offer && <button onClick={() => void offer.prompt()}>{t("settings.install")}</button>;
-}
-
-function Advice() {
+/** An update would lock the app. */
+function Advice({ mayUpdate }: { mayUpdate: boolean }) {
   return (
     <div aria-live="polite">
       {linkedInvite.use() && <Note text={t("join.kept")} />}
@@ -219,7 +241,7 @@ function Advice() {
           <button onClick={() => hasDeclinedInvite.set(false)}>{t("close")}</button>
         </Note>
       )}
-      {update.use() && (
+      {update.use() && mayUpdate && (
         <Note text={t("update.ready")}>
           <button onClick={takeUpdate}>{t("update.take")}</button>
         </Note>
@@ -231,34 +253,5 @@ function Advice() {
       )}
       {cannotStartOffline.use() && <Note text={t("storage.no_offline_start")} />}
     </div>
-  );
-}
-
-function Settings({ home, onClose }: { home: HomeView; onClose: () => void }) {
-  const isWoken = home.is_woken;
-  const { run, isBusy, problem } = useAction();
-  return (
-    <Dialog title={t("settings.title")} onClose={onClose}>
-      <button class="main" onClick={restart}>
-        {t("settings.lock")}
-      </button>
-      {pushKey.use() && "PushManager" in window && (
-        <button onClick={() => run(isWoken ? unsubscribe : subscribe)}>
-          {t(isBusy ? "wait" : isWoken ? "push.off" : "push.on")}
-        </button>
-      )}
-      <label class="check">
-        <input
-          type="checkbox"
-          checked={home.fetches_unasked}
-          onChange={() => run(() => ask({ fetch_unasked: { is_on: !home.fetches_unasked } }))}
-        />
-        {t("settings.fetch_unasked")}
-      </label>
-      {problem}
-      <Install />
-      <LanguageChoice />
-      <Erase label={t("erase.label")} />
-    </Dialog>
   );
 }

@@ -33,7 +33,7 @@ function App() {
     case "welcome":
       return <Welcome />;
     case "locked":
-      return <Locked passkey={shown.passkey} />;
+      return <Locked passkey={shown.passkey} sendsSos={shown.sends_sos} />;
     case "joining":
       return <Joining link={shown.link} isRefused={shown.is_refused} />;
     case "home":

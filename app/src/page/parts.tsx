@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useId, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Call, Link } from "../protocol";
+import type { Call, Link, Preferences } from "../protocol";
 import { LANGUAGES, translator } from "../texts";
 import { ask, refusalOf, view } from "./engine";
 import { dropOtherWindowsInvites, restart } from "./invite";
@@ -22,6 +22,9 @@ const ICONS = {
   info: `${RING}M12 11v6m0-9.5v.01`,
   flag: "M5 21V4h13l-3 4.5 3 4.5H5",
   mission: "M9 4a3.5 3.5 0 1 0 0 7 3.5 3.5 0 0 0 0-7M2 20a7 6 0 0 1 14 0M16 4.5a3.5 3.5 0 0 1 0 6m3 4.5a7 6 0 0 1 3 5",
+  position: "M12 21s7-6.5 7-11.5a7 7 0 0 0-14 0C5 14.5 12 21 12 21m0-14a2.5 2.5 0 1 0 0 5 2.5 2.5 0 0 0 0-5",
+  sos: `${RING}M12 7v6m0 3.5v.01`,
+  replaced: "M5 12h14m-5-5 5 5-5 5",
   waiting: `${RING}M12 7v5l3 2`,
   sent: "M5 13l4 4L19 7",
   delivered: "M2 13l4 4L16 7m-4 10L22 7",
@@ -30,6 +33,7 @@ const ICONS = {
   failed: "M12 3L2 21h20zm0 7v4m0 3.5v.01",
 };
 const CALLS = {
+  sos: ["sos", "sos.wanted"],
   urgent: ["flag", "entry.urgent"],
   acknowledge: ["flag", "ack.wanted"],
   unstopped: ["failed", "list.unstopped"],
@@ -72,6 +76,15 @@ export function useAction() {
   return { run, isBusy, problem: refusal && <Problem>{tell("refusal", refusal)}</Problem> };
 }
 
+/** Only for the unlocked app. */
+export function usePreferences() {
+  const { run, problem } = useAction();
+  const home = view.use();
+  const preferences = home.screen === "home" ? home.preferences : undefined;
+  const prefer = (change: Partial<Preferences>) => run(() => ask({ prefer: { ...preferences!, ...change } }));
+  return { preferences, prefer, problem };
+}
+
 export function Problem({ children }: { children: ComponentChildren }) {
   return (
     <p class="problem" role="alert">
@@ -88,7 +101,7 @@ export function useFocus<T extends HTMLElement>() {
   return element;
 }
 
-export const isUrgent = (call: Call | null) => call === "urgent" || call === "acknowledge";
+export const isUrgent = (call: Call | null) => call === "sos" || call === "urgent" || call === "acknowledge";
 
 /** What waits for her, and where or how often. */
 export function CallWords({ call, whom }: { call: Call; whom?: string | number }) {
@@ -109,7 +122,7 @@ export function CallButton(props: {
 }) {
   return (
     <button
-      class={isUrgent(props.call) ? "call asks" : `call ${props.call}`}
+      class={isUrgent(props.call) && props.call !== "sos" ? "call asks" : `call ${props.call}`}
       onClick={(event) => props.onClick(event.currentTarget)}
     >
       <CallWords {...props} />

@@ -27,12 +27,12 @@ function placeOf(box: HTMLElement, item: HTMLElement): number {
   return Math.max(item.offsetTop - Math.min(NEAR_END_PIXELS, box.clientHeight / 4), Math.ceil(least));
 }
 
-/** Opens at the first unread entry, and follows new ones from the end. `load` asks for an entry that is not shown. */
-export function useReading({ chat, entries }: Open, load: (number: number) => void) {
+/** Opens at `start` or the first unread entry, and follows new ones from the end. `load` asks for one that is not shown. */
+export function useReading({ chat, entries }: Open, load: (number: number) => void, start = 0) {
   const scroller = useRef<HTMLDivElement>(null);
   const isAtEnd = useRef(true);
   const marked = useRef("");
-  const goal = useRef(0);
+  const goal = useRef(start);
   /** An entry that keeps its height on the screen when the list next grows. */
   const held = useRef<{ item: HTMLElement; top: number; count: number } | undefined>(undefined);
   /** Urgent ones since her last touch that call her only until they have shown. She may have been looking away. */

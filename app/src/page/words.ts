@@ -57,6 +57,11 @@ export const dayOf = (at: number) => (isSameDay(at, Date.now()) ? t("chat.today"
 export const dateAndTimeOf = (at: number) => formatted(words.dateAndTime, at);
 export const timeOrDateOf = (at: number) => formatted(isSameDay(at, Date.now()) ? words.clock : words.shortDate, at);
 
+export function spanOf(seconds: number): string {
+  const [unit, count] = seconds < 86_400 ? ["minute", seconds / 60] : ["day", seconds / 86_400];
+  return count.toLocaleString(language.value, { style: "unit", unit, unitDisplay: "long" });
+}
+
 export function sizeOf(bytes: number): string {
   const [unit, size] = bytes < 1e6 ? ["kilobyte", Math.ceil(bytes / 1e3)] : ["megabyte", bytes / 1e6];
   return size.toLocaleString(language.value, { style: "unit", unit, maximumFractionDigits: 1 });

@@ -45,6 +45,10 @@ impl Vault {
         Copies::new(files).erase()
     }
 
+    pub fn opens_with(&self, key: &[u8; 32]) -> bool {
+        lock(&self.0).opens_with(key)
+    }
+
     /// Shelves with different numbers share no key. Only one at a time may be in a transaction.
     pub fn shelf(&self, number: u8) -> Shelf {
         Shelf { log: self.0.clone(), number, commits_seen: None, has_written: false }

@@ -116,6 +116,10 @@ impl Log {
         Ok(log)
     }
 
+    pub(crate) fn opens_with(&self, key: &[u8; 32]) -> bool {
+        self.header.takes(&Cipher::new(key))
+    }
+
     /// Whether compacting would give up a value that a bad block may yet turn out to have whole.
     fn has_value_in_doubt(&mut self) -> bool {
         self.rows.values().any(|value| value.compare(&mut self.copies, &self.cipher) != Ok(true))

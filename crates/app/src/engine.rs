@@ -25,6 +25,8 @@ const NOTHING_DUE: Duration = Duration::from_secs(3600);
 pub struct Engine {
     open_files: Box<dyn Fn() -> io::Result<Files>>,
     stage: Stage,
+    /// She has locked the app, and the session stays open only to send an SOS. It shows nothing and takes no request.
+    cover: Option<Lock>,
     sockets: Sockets,
     focus: Focus,
     shown: Option<View>,
@@ -45,6 +47,7 @@ impl Engine {
         Self {
             open_files,
             stage: Stage::Closed,
+            cover: None,
             sockets,
             focus,
             shown: None,
@@ -66,6 +69,7 @@ impl Engine {
             self.stage = self.erase().map_or_else(|error| Stage::Failed(error.into()), |()| Stage::Revoked);
         }
         if self.show_at <= now {
+            self.close_if_sos_has_left();
             // The view must not rest on what the store has undone.
             self.session(at).ok();
             let view = self.view().unwrap_or_else(|error| View::Failed { why: error.into() });
@@ -78,6 +82,20 @@ impl Engine {
         }
         let wait_ms = (due - now).as_micros().div_ceil(1_000) as u64;
         Outcome { wait_ms, ..std::mem::take(&mut self.sockets.outcome) }
+    }
+
+    /// A store that fails cannot send, and must not keep the app open.
+    fn close_if_sos_has_left(&mut self) {
+        if let (Some(_), Stage::Open(session)) = (&self.cover, &mut self.stage)
+            && !session.has_unsent_sos().unwrap_or(false)
+        {
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        self.sockets.begin_as(None);
+        (self.stage, self.cover) = (Stage::Closed, None);
     }
 
     fn session(&mut self, at: Moment) -> Answer<(&mut Session, &mut Sockets)> {
@@ -122,14 +140,21 @@ impl Engine {
     }
 
     fn answer(&mut self, request: Request, bytes: &[u8], at: Moment) -> Answer<Bytes> {
-        let session = self.session(at).map(|(session, _)| session);
+        let is_covered = self.cover.is_some();
+        let session = self.session(at).ok().filter(|_| !is_covered).map(|(it, _)| it).ok_or(Refusal::Locked);
         match request {
             Request::Scan { width } => {
                 return Ok(invite::scan(bytes, width).ok_or(Refusal::BadInvite)?.to_text().into());
             }
             Request::Join { invite, secret, passkey } => self.join(&invite, &secret, passkey, at)?,
             Request::Unlock { secret } => self.unlock(&secret, at)?,
+            Request::Lock {} => self.cover = self.lock()?,
             Request::Erase {} => self.erase()?,
+            Request::Prefer(preferences) => session?.prefer(&preferences)?,
+            Request::Sos { text, fix } => session?.send_sos(text, fix)?,
+            Request::EndSos { text } => session?.end_sos(text)?,
+            Request::CheckIn { chat, fix } => session?.check_in(&chat, fix)?,
+            Request::TakeBack { chat, number, text } => session?.take_back(&chat, number, text)?,
             Request::Look(focus) => self.focus = focus,
             Request::Send { chat, text, reply_to, ask_ack, draft } => {
                 session?.send(&chat, Message { text, reply_to, ask_ack, ..Message::default() }, draft)?;
@@ -180,9 +205,16 @@ impl Engine {
     }
 
     fn unlock(&mut self, secret: &str, at: Moment) -> Result<()> {
-        if matches!(self.stage, Stage::Open(_)) {
+        if let Stage::Open(session) = &self.stage {
+            if let Some(lock) = &self.cover
+                && !session.vault.opens_with(&lock.key(secret)?)
+            {
+                return Err(Error::WrongKey);
+            }
+            self.cover = None;
             return Ok(());
         }
+        self.cover = None;
         let vault = Vault::open(self.files()?, &self.lock()?.ok_or(Error::NotJoined)?.key(secret)?)?;
         match Session::open(vault, None, &mut self.sockets, at) {
             // The app was killed between making the store and making the keys.
@@ -192,8 +224,7 @@ impl Engine {
     }
 
     fn erase(&mut self) -> Result<()> {
-        self.sockets.begin_as(None);
-        self.stage = Stage::Closed;
+        self.close();
         Vault::erase(self.files()?)
     }
 
@@ -206,10 +237,13 @@ impl Engine {
     }
 
     fn view(&mut self) -> Result<View> {
+        if let (Some(lock), Stage::Open(_)) = (&self.cover, &self.stage) {
+            return Ok(View::Locked { passkey: lock.passkey.clone(), sends_sos: true });
+        }
         Ok(match &mut self.stage {
-            Stage::Closed => {
-                self.lock()?.map_or(View::Welcome, |lock| View::Locked { passkey: lock.passkey })
-            }
+            Stage::Closed => self
+                .lock()?
+                .map_or(View::Welcome, |lock| View::Locked { passkey: lock.passkey, sends_sos: false }),
             Stage::Open(session) => view::of(session, &self.focus)?,
             Stage::Revoked => View::Revoked,
             Stage::Failed(why) => View::Failed { why: *why },

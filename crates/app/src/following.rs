@@ -25,6 +25,9 @@ pub(crate) fn follow_deliveries(
     let is_hidden = history.is_hidden(id)?;
     let copies = if miss.is_some() || is_hidden { device.deliveries(id)? } else { Vec::new() };
     let is_set_aside = miss.is_some() && too_old(device)?.contains(&id);
+    // Only her latest position is worth a call, or sending again.
+    let is_outdated = miss.is_some() && history.is_outdated_check_in(id)?;
+    let miss = miss.filter(|it| !is_outdated && it.state != State::Superseded);
     let mark = miss.and_then(|_| mark_for(events, if copies.is_empty() { events } else { &copies }));
     if is_hidden && (is_set_aside || mark.is_some()) {
         // She was told that it would still go.
@@ -42,6 +45,7 @@ pub(crate) fn follow_deliveries(
             drop_set_aside(device, id)?;
             miss.map_or(Ok(()), |it| history.transact(|history| history.add_notice_of_unsent(&it.to, time)))
         }
+        _ if is_outdated => drop_set_aside(device, id),
         // That has a call of its own.
         _ if is_set_aside => Ok(()),
         None | Some((_, Entry { is_sent_again: true, .. })) => Ok(()),

@@ -13,9 +13,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::conversation::Conversation;
+use crate::preferences::Preferences;
 
 /// Of a longer text, the rest is only in its attachment.
 pub(crate) const TEXT_CHARS_MAX: usize = 10_000;
+/// Of the name that a sender gives for whoever has written at its device.
+const WRITER_CHARS_MAX: usize = 64;
 /// Of one message's files. The others wait until she asks, since data costs money.
 const UNASKED_BYTES_MAX: u64 = 10_000_000;
 /// So far back in each conversation, and in its open orders, a removed phone's messages get a warning.
@@ -32,6 +35,8 @@ pub(crate) struct Chat {
 pub(crate) enum Kind {
     Mission = 0,
     Contact = 1,
+    /// Her own calls for help.
+    Sos = 2,
 }
 
 /// What she has written and not sent.
@@ -88,6 +93,8 @@ pub(crate) struct Entry {
     pub is_from_removed_phone: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub late_stop: Option<LateStop>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_taken_back: bool,
 }
 
 /// Her message, or a file of it, has arrived though she had asked to stop it.
@@ -113,6 +120,15 @@ impl Entry {
     /// The bundle that this device has sent for it: the entry itself, or its acknowledgement.
     pub(crate) fn sent(&self) -> Option<BundleId> {
         if self.from.is_none() { self.id } else { self.own_ack }
+    }
+
+    /// For sending it again. Its position must not pass for a new one.
+    pub(crate) fn repeated(&self) -> Message {
+        let mut message = self.message.clone();
+        if let Some(position) = &mut message.position {
+            position.at.get_or_insert(self.at);
+        }
+        message
     }
 }
 
@@ -165,6 +181,9 @@ pub(crate) struct Recipient {
     pub to: String,
     pub state: String,
     pub acknowledged: bool,
+    /// Who has done that, by the word of a device that several people share.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_sent_again: bool,
     /// The phone that has signed for it has been replaced.
@@ -193,10 +212,15 @@ const MARKS: &[u8] = b"f";
 const REGRANTS: &[u8] = b"g";
 const HIDDEN: &[u8] = b"h";
 const PLACES: &[u8] = b"i";
-const KNOWS_OWN_MISSIONS: &[u8] = b"m";
+const MISSIONS: &[u8] = b"j";
+/// Release 0.6.0 had it under `m`, and did not keep who can give her orders.
+const KNOWS_OWN_MISSIONS: &[u8] = b"k";
+const LAST_CHECK_IN: &[u8] = b"l";
 const RECENCY: &[u8] = b"n";
 const REVOKED_EDGES: &[u8] = b"o";
+const PREFERENCES: &[u8] = b"p";
 const REFUSED: &[u8] = b"r";
+const OPEN_SOS: &[u8] = b"s";
 const FETCHES_UNASKED: &[u8] = b"u";
 const WANTED_FILES: &[u8] = b"w";
 
@@ -310,6 +334,11 @@ impl History {
 
     pub(crate) fn add_sent(&mut self, chat: &Chat, entry: Entry, files: Vec<(File, Vec<u8>)>) -> Result<()> {
         let (files, thumbnails): (_, Vec<_>) = files.into_iter().unzip();
+        if entry.message.sos {
+            self.set_open_sos(entry.id)?;
+        } else if is_check_in(&entry.message) {
+            self.set(LAST_CHECK_IN, entry.id)?;
+        }
         let place = self.add(chat, &Entry { files, ..entry })?;
         (0..).zip(thumbnails).try_for_each(|(index, bytes)| self.0.put(&thumbnail_key(place, index), bytes))
     }
@@ -326,15 +355,21 @@ impl History {
         };
         let mut message = message.unwrap_or_default();
         message.text.truncate(clip(&message.text, TEXT_CHARS_MAX).len());
-        if let Some(acknowledged) = message.ack
-            && self.note_ack(acknowledged, &from)?
-            && files.is_empty()
-            && message == (Message { ack: message.ack, ..Message::default() })
-        {
+        let words = message.words().to_owned();
+        message.by = message.by.map(|name| clip(&name, WRITER_CHARS_MAX).into());
+        let acknowledged = message.ack.map(|id| self.note_ack(id, &from, &message.by)).transpose()?.flatten();
+        let is_bare = files.is_empty() && message == (Message { ack: message.ack, ..Message::default() });
+        // Only one whom her SOS has called can take it up, and any acknowledgement does.
+        message.taken_up = acknowledged.as_ref().is_some_and(|it| it.from.is_none() && it.message.sos);
+        if acknowledged.is_some() && is_bare && !message.taken_up {
             return Ok(());
+        } else if message.sos || message.taken_up || message.position.is_some() {
+            // The page says in her language what the caption does.
+            message.text = words;
         }
-        message.ask_ack |= urgent;
-        let chat = Chat::of(mission, &from);
+        let urgent = urgent && !message.taken_up;
+        message.ask_ack |= urgent || message.sos;
+        let chat = if message.taken_up { Chat::sos() } else { Chat::of(mission, &from) };
         let attachment = extension.map(|it| Attachment { bytes: payload.len(), extension: it.into() });
         let (at, id, from) = (sent_at.unwrap_or(now), Some(id), Some(from));
         let place = self.add(
@@ -374,7 +409,7 @@ impl History {
             let others = Notice { count: count.saturating_sub(placed), ..notice.clone() };
             for name in missions {
                 let notice = Notice { may_be_elsewhere: true, ..others.clone() };
-                self.add_notice_to(&Chat { kind: Kind::Mission, name }, &from, notice, at)?;
+                self.add_notice_to(&Chat::mission(name), &from, notice, at)?;
             }
             if mission.is_some() {
                 self.add_notice_to(&Chat::with(&from), &from, others, at)?;
@@ -398,7 +433,7 @@ impl History {
     fn warn_of_entries_from(&mut self, name: &str) -> Result<()> {
         let mut places = Vec::from_iter(self.older_asks()?.into_keys());
         for it in
-            self.conversations()?.iter().filter(|it| it.chat.kind == Kind::Mission || it.chat.name == name)
+            self.conversations()?.iter().filter(|it| it.chat.kind != Kind::Contact || it.chat.name == name)
         {
             let numbers = it.numbers().rev().take(WARNED_ENTRIES).chain(it.asks.keys().copied());
             places.extend(numbers.map(|number| (it.id, number)));
@@ -434,6 +469,11 @@ impl History {
     /// For what is set aside and has no entry to come back as, such as the acknowledgement of a deleted order.
     pub(crate) fn add_notice_of_unsent(&mut self, to: &str, at: Time) -> Result<()> {
         self.add_notice_to(&Chat::with(to), to, Notice::new("unsent", 0, false), at)
+    }
+
+    pub(crate) fn add_notice_of_move(&mut self, mission: &str, is_in: bool, at: Time) -> Result<()> {
+        let notice = Notice::new(if is_in { "joined" } else { "left" }, 0, false);
+        self.add_notice_to(&Chat::mission(mission.into()), "", notice, at)
     }
 
     fn add_notice_to(&mut self, chat: &Chat, from: &str, notice: Notice, at: Time) -> Result<()> {
@@ -495,6 +535,11 @@ impl History {
         self.put(&numbered(Table::Entries, place), &Entry { late_stop: Some(late_stop), ..entry })
     }
 
+    pub(crate) fn note_taken_back(&mut self, place: Place) -> Result<()> {
+        let Some(entry) = self.entry_at(place)? else { return Ok(()) };
+        self.put(&numbered(Table::Entries, place), &Entry { is_taken_back: true, ..entry })
+    }
+
     fn change_copy(&mut self, id: BundleId, to: &str, edit: &dyn Fn(&mut Recipient)) -> Result<()> {
         let Some((conversation, _)) = self.place_of(id)? else { return Ok(()) };
         let key = copy_key(conversation, id, to);
@@ -508,24 +553,30 @@ impl History {
         self.place_of(id)?.map_or(Ok(None), |(conversation, _)| self.find(&copy_key(conversation, id, to)))
     }
 
-    /// Returns whether that bundle was sent to that name.
-    fn note_ack(&mut self, id: BundleId, from: &str) -> Result<bool> {
-        let Some(((conversation, _), copy)) = self.place_of(id)?.zip(self.copy(id, from)?) else {
-            return Ok(false);
-        };
-        self.put(&copy_key(conversation, id, from), &Recipient { acknowledged: true, ..copy }).map(|()| true)
+    /// Returns the bundle's entry, if that was sent to this name.
+    fn note_ack(&mut self, id: BundleId, from: &str, by: &Option<String>) -> Result<Option<Entry>> {
+        if self.copy(id, from)?.is_none() {
+            return Ok(None);
+        }
+        self.change_copy(id, from, &|copy| (copy.acknowledged, copy.by) = (true, by.clone()))?;
+        self.entry_of(id)
+    }
+
+    /// The entry waits no more to be acknowledged.
+    pub(crate) fn close_ask(&mut self, mut conversation: Conversation, number: u64) -> Result<()> {
+        conversation.asks.remove(&number);
+        self.set_older_ask((conversation.id, number), None)?;
+        self.put(&conversation.chat.key(), &conversation)
     }
 
     pub(crate) fn note_own_ack(
         &mut self,
-        mut conversation: Conversation,
+        conversation: Conversation,
         (number, entry): (u64, Entry),
         id: BundleId,
     ) -> Result<()> {
         let place = (conversation.id, number);
-        conversation.asks.remove(&number);
-        self.set_older_ask(place, None)?;
-        self.put(&conversation.chat.key(), &conversation)?;
+        self.close_ask(conversation, number)?;
         entry.own_ack.map(|earlier| self.delete(&place_key(earlier))).transpose()?;
         self.put(&numbered(Table::Entries, place), &Entry { own_ack: Some(id), ..entry })?;
         self.file_under(id, place)
@@ -595,6 +646,37 @@ impl History {
         self.put(KNOWS_OWN_MISSIONS, &true)
     }
 
+    pub(crate) fn preferences(&mut self) -> Result<Preferences> {
+        Ok(self.find(PREFERENCES)?.unwrap_or_default())
+    }
+
+    pub(crate) fn set_preferences(&mut self, preferences: &Preferences) -> Result<()> {
+        self.put(PREFERENCES, preferences)
+    }
+
+    /// Those that were hers when she was last told. `None` until the device has first been up to date.
+    pub(crate) fn missions(&mut self) -> Result<Option<Vec<String>>> {
+        self.find(MISSIONS)
+    }
+
+    pub(crate) fn set_missions(&mut self, names: Vec<String>) -> Result<()> {
+        self.put(MISSIONS, &names)
+    }
+
+    pub(crate) fn open_sos(&mut self) -> Result<Option<BundleId>> {
+        self.find(OPEN_SOS)
+    }
+
+    pub(crate) fn set_open_sos(&mut self, id: Option<BundleId>) -> Result<()> {
+        self.set(OPEN_SOS, id)
+    }
+
+    /// Whether it is a check-in of hers, and she has made a later one.
+    pub(crate) fn is_outdated_check_in(&mut self, id: BundleId) -> Result<bool> {
+        let is_own = self.entry_of(id)?.is_some_and(|it| it.from.is_none() && is_check_in(&it.message));
+        Ok(is_own && self.find(LAST_CHECK_IN)? != Some(id))
+    }
+
     fn find<T: DeserializeOwned>(&mut self, key: &[u8]) -> Result<Option<T>> {
         self.0.get(key)?.map(|row| serde_json::from_slice(&row).map_err(Error::damaged)).transpose()
     }
@@ -631,8 +713,17 @@ impl Chat {
         Self { kind: Kind::Contact, name: name.into() }
     }
 
+    pub(crate) fn mission(name: String) -> Self {
+        Self { kind: Kind::Mission, name }
+    }
+
+    /// Its name is the same in every language.
+    pub(crate) fn sos() -> Self {
+        Self { kind: Kind::Sos, name: "SOS".into() }
+    }
+
     fn of(mission: Option<String>, sender: &str) -> Self {
-        mission.map_or_else(|| Self::with(sender), |name| Self { kind: Kind::Mission, name })
+        mission.map_or_else(|| Self::with(sender), Self::mission)
     }
 
     fn key(&self) -> Vec<u8> {
@@ -674,6 +765,10 @@ fn revoked_edge_key(spot: [u8; 16]) -> Vec<u8> {
 
 fn place_key(id: BundleId) -> Vec<u8> {
     [PLACES, &id.0].concat()
+}
+
+pub(crate) fn is_check_in(message: &Message) -> bool {
+    message.position.is_some() && !message.sos
 }
 
 pub(crate) fn clip(text: &str, chars: usize) -> &str {

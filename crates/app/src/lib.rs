@@ -12,10 +12,14 @@ pub mod host;
 pub mod invite;
 mod lock;
 mod lookout;
+mod missions;
+mod preferences;
 mod protocol;
+mod retention;
 mod sending;
 mod session;
 mod sockets;
+mod sos;
 mod view;
 
 pub use engine::Engine;

@@ -7,6 +7,8 @@ use postern_wire::{BundleId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Chat, File, Written};
+use crate::preferences::Preferences;
+use crate::sos::Fix;
 use crate::view::View;
 
 #[derive(Deserialize)]
@@ -44,7 +46,27 @@ pub(crate) enum Request {
     Unlock {
         secret: String,
     },
+    /// While an SOS has not left, the device goes on behind the lock.
+    Lock {},
     Erase {},
+    Prefer(Preferences),
+    Sos {
+        text: String,
+        fix: Option<Fix>,
+    },
+    EndSos {
+        text: String,
+    },
+    CheckIn {
+        chat: Chat,
+        fix: Fix,
+    },
+    /// One of her own orders. The text says so to those who have it.
+    TakeBack {
+        chat: Chat,
+        number: u64,
+        text: String,
+    },
     Look(Focus),
     Send {
         chat: Chat,
@@ -64,7 +86,7 @@ pub(crate) enum Request {
         chat: Chat,
         number: u64,
     },
-    /// Ends the call of one of her own that has failed.
+    /// Ends the call of one of her own that has failed, or of another's SOS. Nobody is told.
     Dismiss {
         chat: Chat,
         number: u64,
@@ -140,6 +162,7 @@ pub(crate) enum Request {
 #[derive(Default, Deserialize)]
 pub(crate) struct Focus {
     pub search: String,
+    pub lists_orders: bool,
     pub chat: Option<Chat>,
     /// Besides its latest entries: so many up to the one with this number, and so many after it.
     pub anchor: u64,

@@ -19,7 +19,7 @@ use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
 use crate::sending::{drop_set_aside, note_recipients};
 use crate::sockets::Sockets;
-use crate::view::{self, Expiries};
+use crate::view::{self, Expiries, Finder};
 
 const DEVICE_SHELF: u8 = 0;
 const HISTORY_SHELF: u8 = 1;
@@ -56,6 +56,10 @@ pub(crate) struct Session {
     /// The bytes that have come of each file that is under way. The store counts only whole pieces.
     pub arrived: BTreeMap<u64, u64>,
     pub expiries: Expiries,
+    pub finder: Finder,
+    /// The directory's, when her missions were last looked at.
+    pub followed_edition: Option<u64>,
+    pub erase_old_at: BootTime,
     lookout: Lookout,
     pub at: Moment,
     /// Stands for a stretch in which the monotonic clock has run.
@@ -99,6 +103,9 @@ impl Session {
             drafts: Drafts::default(),
             arrived: BTreeMap::new(),
             expiries: Expiries::default(),
+            finder: Finder::default(),
+            followed_edition: None,
+            erase_old_at: at.now,
             vault,
             lookout: Lookout::default(),
             at,
@@ -142,8 +149,8 @@ impl Session {
         }
         self.stalled.take_if(|(_, retry_at)| *retry_at <= now);
         if self.stalled.is_none() {
-            match self.take_events() {
-                Ok(false) => {}
+            match self.take_events().and_then(|has_taken| Ok(has_taken || self.follow_missions()?)) {
+                Ok(false) => self.erase_old_if_due(),
                 Ok(true) => due = now,
                 Err(error) => (self.stalled, self.must_reopen) = (Some((error, now + STORE_RETRY)), true),
             }
@@ -328,8 +335,13 @@ impl Session {
         self.delete(chat, &numbers)
     }
 
-    /// With what the device keeps for them.
     pub(crate) fn delete(&mut self, chat: &Chat, numbers: &[u64]) -> Answer<()> {
+        self.remove(chat, numbers)?;
+        self.make_room()
+    }
+
+    /// With what the device keeps for them. They linger in the files until [room is made](Self::make_room).
+    pub(crate) fn remove(&mut self, chat: &Chat, numbers: &[u64]) -> Answer<()> {
         let conversation = self.conversation(chat)?;
         let outbox = self.device.outbox()?;
         let queued =
@@ -349,7 +361,7 @@ impl Session {
             }
             history.transact(|history| history.remove(conversation, numbers))
         })?;
-        self.make_room()
+        Ok(())
     }
 
     /// For after something is deleted.

@@ -2,6 +2,7 @@
 
 mod expiries;
 mod files;
+mod finding;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,13 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use expiries::Expiries;
 use expiries::{Lapse, Now};
 use files::{Files, ShownFile};
+pub(crate) use finding::Finder;
+use finding::{Found, folded};
 use postern_device_core::{Cancelled, Delay, Device, Mode, Pending, Reason, Result, State, Wait};
-use postern_names::name_key;
 use postern_wire::{BundleId, Time};
 use serde::Serialize;
 
 use crate::conversation::Conversation;
 use crate::history::{Chat, Entry, History, Kind, LateStop, Mark, Place, Recipient, Written, clip};
+use crate::missions::reach_of;
+use crate::preferences::Preferences;
 use crate::protocol::{Focus, Refusal};
 use crate::sending::set_aside_places;
 use crate::session::Session;
@@ -33,7 +37,7 @@ const LATEST_ENTRIES: usize = 50;
 #[serde(tag = "screen", rename_all = "snake_case")]
 pub(crate) enum View {
     Welcome,
-    Locked { passkey: Option<String> },
+    Locked { passkey: Option<String>, sends_sos: bool },
     Joining { link: Link, is_refused: bool },
     Home(Box<Home>),
     Revoked,
@@ -49,13 +53,35 @@ pub(crate) struct Home {
     unread: u64,
     is_woken: bool,
     fetches_unasked: bool,
+    preferences: Preferences,
+    /// Whom an SOS would call.
+    sos_reach: Names,
+    open_sos: Option<OpenSos>,
+    has_unsent_sos: bool,
     chats: Vec<Row>,
     has_more_chats: bool,
+    found: Vec<Found>,
+    has_found_more: bool,
     /// One for each kind of call in the conversations besides the open one. No search hides them.
     elsewhere: Vec<Elsewhere>,
     /// The conversations whose stored drafts she has tried to send.
     refused: Vec<Chat>,
     open: Option<Open>,
+}
+
+/// The first few, and how many more there are.
+#[derive(Clone, PartialEq, Serialize)]
+struct Names {
+    names: Vec<String>,
+    more: usize,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+struct OpenSos {
+    /// Of the copy that has got furthest.
+    tone: Tone,
+    /// Each device that has taken it up, with the person that it has named.
+    takers: Vec<(String, Option<String>)>,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -77,6 +103,7 @@ struct Row {
     last: Option<Entry>,
     /// Of the last entry, if that is this device's.
     tone: Option<Tone>,
+    givers: Names,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -94,6 +121,8 @@ struct Elsewhere {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Call {
+    /// Another's, until she has taken it up or left it to others. If she cannot answer, until she has read it.
+    Sos,
     /// What cannot be acknowledged stands out only until it is read.
     Urgent,
     Acknowledge,
@@ -111,6 +140,8 @@ struct Open {
     /// How many a message would reach, and the first of them.
     reach: usize,
     members: Vec<String>,
+    /// Who can give her orders in a mission.
+    givers: Names,
     is_held: bool,
     awaits_sender: bool,
     count: u64,
@@ -140,6 +171,8 @@ struct Shown {
     /// To its sender alone.
     can_reply: bool,
     can_ack: bool,
+    /// It is another's SOS, and calls her.
+    can_leave: bool,
     /// It has failed, and calls her until she sends it again or leaves it.
     can_dismiss: bool,
     /// The device still has its files, to send them again.
@@ -161,6 +194,7 @@ enum Tone {
     Failed,
     Unsure,
     Waiting,
+    Replaced,
     Sent,
     Delivered,
     Acknowledged,
@@ -172,6 +206,9 @@ struct Viewer<'a> {
     files: Files<'a>,
     /// Whom each chat reaches.
     reach: BTreeMap<Chat, Vec<String>>,
+    /// Who can give her orders in each mission.
+    givers: BTreeMap<Chat, Vec<String>>,
+    finder: &'a mut Finder,
     held: BTreeSet<Chat>,
     /// Those that only their senders hold up.
     awaited: BTreeSet<Chat>,
@@ -181,6 +218,8 @@ struct Viewer<'a> {
     now: Now,
     /// The open orders that are out of date, and so call her no more than other messages.
     lapsed: BTreeSet<Place>,
+    /// The open ones that are calls for help.
+    others_sos: BTreeSet<Place>,
     /// Of what she has sent.
     own_calls: Vec<(Place, Call)>,
 }
@@ -191,12 +230,14 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
         return Ok(View::Joining { link, is_refused: session.device.mode() == Mode::Offline });
     };
     let conversations = session.history.conversations()?;
+    let has_unsent_sos = session.has_unsent_sos()?;
     let mut viewer = Viewer::new(session, &conversations)?;
     let is_unsent = |it: &&Pending| it.state == State::Queued && it.waits_for != Wait::RecipientToJoin;
     let mut unsent = BTreeSet::from_iter(viewer.pending.values().filter(is_unsent).map(|it| it.sent.id));
     let has_left = |copy: &&_| viewer.pending.get(*copy).is_none_or(|it| it.state != State::Queued);
     unsent.extend(viewer.files.queued().filter(has_left).map(|(id, _)| *id));
     let (chats, has_more_chats) = viewer.rows(&conversations, &focus.search)?;
+    let (found, has_found_more) = viewer.found(&conversations, focus)?;
     Ok(View::Home(Box::new(Home {
         name,
         link,
@@ -204,18 +245,33 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
         unread: conversations.iter().map(Conversation::unread).sum(),
         fetches_unasked: viewer.history.fetches_unasked()?,
         is_woken: viewer.device.settings().wake_token.as_ref().is_some_and(|token| !token.is_empty()),
+        preferences: viewer.history.preferences()?,
+        sos_reach: Names::of(viewer.reach.get(&Chat::sos()), CHATS_NAMED_MAX),
+        open_sos: viewer.open_sos()?,
+        has_unsent_sos,
         chats,
         has_more_chats,
+        found,
+        has_found_more,
         elsewhere: viewer.elsewhere(&conversations, focus.chat.as_ref())?,
         refused: viewer.history.refused_chats()?,
         open: focus.chat.as_ref().map(|chat| viewer.open(chat, focus)).transpose()?,
     })))
 }
 
-/// The numbers of the entries that want more of her than to be read.
+/// The numbers of the entries that want more of her than to be read, and that of her open SOS.
 pub(crate) fn calling(session: &mut Session, conversation: &Conversation) -> Result<BTreeSet<u64>> {
     let calls = Viewer::new(session, std::slice::from_ref(conversation))?.calls(conversation).into_iter();
-    Ok(calls.filter(|(call, _)| *call < Call::Unread).map(|(_, number)| number).collect())
+    let sos = session.history.open_sos()?.map(|id| session.history.place_of(id)).transpose()?.flatten();
+    let sos = sos.filter(|(id, _)| *id == conversation.id).map(|(_, number)| number);
+    Ok(calls.filter(|(call, _)| *call < Call::Unread).map(|(_, number)| number).chain(sos).collect())
+}
+
+impl Names {
+    fn of(all: Option<&Vec<String>>, most: usize) -> Self {
+        let all = all.map_or(&[][..], Vec::as_slice);
+        Self { names: all.iter().take(most).cloned().collect(), more: all.len().saturating_sub(most) }
+    }
 }
 
 fn link_of(session: &mut Session) -> Link {
@@ -242,15 +298,16 @@ fn link_of(session: &mut Session) -> Link {
 impl<'s> Viewer<'s> {
     fn new(session: &'s mut Session, conversations: &[Conversation]) -> Result<Self> {
         let now = Now { time: session.time(), is_authoritys: session.device.knows_time() };
-        let Session { device, history, arrived, expiries, .. } = session;
-        let (older_asks, mut lapsed) = (history.older_asks()?, BTreeSet::new());
+        let Session { device, history, arrived, expiries, finder, .. } = session;
+        let (older_asks, mut lapsed, mut others_sos) =
+            (history.older_asks()?, BTreeSet::new(), BTreeSet::new());
         let asks = conversations.iter().flat_map(|it| it.asks.keys().map(|number| (it.id, *number)));
         for place in asks.chain(older_asks.keys().copied()) {
-            lapsed.extend(expiries.has_lapsed(history, place, now)?.then_some(place));
+            let ask = expiries.ask_at(history, place)?;
+            lapsed.extend(ask.has_lapsed(now).then_some(place));
+            others_sos.extend(ask.is_sos.then_some(place));
         }
-        let missions =
-            device.missions()?.into_iter().map(|(name, to)| (Chat { kind: Kind::Mission, name }, to));
-        let contacts = device.contacts()?.into_iter().map(|it| (Chat::with(&it.name), vec![it.name]));
+        let givers = device.order_givers()?.into_iter().map(|(name, from)| (Chat::mission(name), from));
         let set_aside = set_aside_places(device, history)?;
         let [held, awaited] = [device.held_senders(), device.awaited_senders()]
             .map(|names| BTreeSet::from_iter(names.into_iter().map(Chat::with)));
@@ -261,8 +318,11 @@ impl<'s> Viewer<'s> {
             older_asks,
             now,
             lapsed,
+            others_sos,
+            reach: reach_of(device, history)?,
+            givers: givers.collect(),
+            finder,
             history,
-            reach: missions.chain(contacts).collect(),
             awaited: &awaited - &held,
             held: &held | &awaited,
             pending: device.outbox()?.into_iter().map(|it| ((it.sent.id, it.to.clone()), it)).collect(),
@@ -295,16 +355,23 @@ impl<'s> Viewer<'s> {
             .then_some(Call::Unstopped))
     }
 
+    fn open_sos(&mut self) -> Result<Option<OpenSos>> {
+        let Some(id) = self.history.open_sos()? else { return Ok(None) };
+        let Some((conversation, _)) = self.history.place_of(id)? else { return Ok(None) };
+        let tone = self.fates(conversation, Some(id), 0)?.0.last().map_or(Tone::Failed, |fate| fate.tone);
+        let takers = self.history.copies(conversation, id)?.into_iter().filter(|it| it.acknowledged);
+        Ok(Some(OpenSos { tone, takers: takers.take(CHATS_NAMED_MAX).map(|it| (it.to, it.by)).collect() }))
+    }
+
     /// What is urgent or unsent, then the latest, then the missions and contacts with nothing said yet.
     fn rows(&mut self, conversations: &[Conversation], search: &str) -> Result<(Vec<Row>, bool)> {
+        let silent = self.reach.keys().chain(self.givers.keys()).chain(&self.held);
         let mut chats =
-            BTreeMap::from_iter(self.reach.keys().chain(&self.held).map(|chat| (chat.clone(), None)));
+            BTreeMap::from_iter(silent.filter(|it| it.kind != Kind::Sos).map(|it| (it.clone(), None)));
         chats.extend(conversations.iter().map(|it| (it.chat.clone(), Some(it))));
-        let search = name_key(search.trim());
+        let search = folded(search.trim());
         let mut found = Vec::from_iter(
-            chats
-                .into_iter()
-                .filter(|(chat, _)| search.is_empty() || name_key(&chat.name).contains(&*search)),
+            chats.into_iter().filter(|(chat, _)| search.is_empty() || folded(&chat.name).contains(&search)),
         );
         found.sort_by_cached_key(|(_, known)| {
             Reverse(known.map(|it| (self.call(it).is_some_and(|call| call < Call::Unread), it.recency)))
@@ -338,9 +405,19 @@ impl<'s> Viewer<'s> {
     }
 
     fn row(&mut self, chat: Chat, known: Option<&Conversation>) -> Result<Row> {
-        let is_held = self.held.contains(&chat);
+        let (is_held, givers) =
+            (self.held.contains(&chat), Names::of(self.givers.get(&chat), CHATS_NAMED_MAX));
         let Some(conversation) = known else {
-            return Ok(Row { chat, count: 0, unread: 0, call: None, is_held, last: None, tone: None });
+            return Ok(Row {
+                chat,
+                count: 0,
+                unread: 0,
+                call: None,
+                is_held,
+                last: None,
+                tone: None,
+                givers,
+            });
         };
         let last =
             self.history.entry(conversation, conversation.numbers().next_back().unwrap_or(0))?.map(excerpt);
@@ -351,7 +428,7 @@ impl<'s> Viewer<'s> {
             .first()
             .map(|fate| fate.tone);
         let (count, unread, call) = (conversation.count, conversation.unread(), self.call(conversation));
-        Ok(Row { chat, count, unread, call, is_held, last, tone })
+        Ok(Row { chat, count, unread, call, is_held, last, tone, givers })
     }
 
     fn call(&self, conversation: &Conversation) -> Option<Call> {
@@ -360,9 +437,15 @@ impl<'s> Viewer<'s> {
 
     /// The most pressing first, and of those the unread. Of plain unread entries it has only the first.
     fn calls(&self, conversation: &Conversation) -> Vec<(Call, u64)> {
-        let asks = self.asks(conversation).filter_map(|(number, from)| match self.reaches(from) {
-            true => Some((Call::Acknowledge, *number)),
-            false => conversation.is_unread(*number).then_some((Call::Urgent, *number)),
+        let asks = self.asks(conversation).filter_map(|(&number, from)| {
+            let call = match self.reaches(from) {
+                true => Call::Acknowledge,
+                false => conversation.is_unread(number).then_some(Call::Urgent)?,
+            };
+            Some((
+                if self.others_sos.contains(&(conversation.id, number)) { Call::Sos } else { call },
+                number,
+            ))
         });
         let own = self.own_calls.iter().filter(|((id, _), _)| *id == conversation.id);
         let mut calls = Vec::from_iter(asks.chain(own.map(|((_, number), call)| (*call, *number))));
@@ -391,6 +474,7 @@ impl<'s> Viewer<'s> {
             chat: chat.clone(),
             reach: members.len(),
             members: members.iter().take(MEMBERS_NAMED_MAX).cloned().collect(),
+            givers: Names::of(self.givers.get(chat), MEMBERS_NAMED_MAX),
             is_held: self.held.contains(chat),
             awaits_sender: self.awaited.contains(chat),
             count: conversation.count,
@@ -445,6 +529,7 @@ impl<'s> Viewer<'s> {
             fates,
             files,
             can_ack,
+            can_leave: can_ack && self.others_sos.contains(&(conversation.id, number)),
             can_dismiss,
             is_kept,
         })
@@ -459,12 +544,15 @@ impl<'s> Viewer<'s> {
     ) -> Result<(Vec<Fate>, Vec<ShownFile>)> {
         let Some(id) = sent else { return Ok(Default::default()) };
         let (mut fates, mut files) = (Vec::new(), vec![ShownFile::default(); file_count]);
-        // None for a bundle that the device has forgotten.
-        let stops =
-            if file_count > 0 { self.device.cancellations(id, &[]).unwrap_or_default() } else { Vec::new() };
         let place = self.history.place_of(id)?.unwrap_or_default();
         let is_set_aside = self.set_aside.contains(&place);
         let was_stopped = self.history.mark(place)? == Some(Mark::Stopped);
+        // None for a bundle that the device has forgotten.
+        let stops = if was_stopped || file_count > 0 {
+            self.device.cancellations(id, &[]).unwrap_or_default()
+        } else {
+            Vec::new()
+        };
         for copy in self.history.copies(conversation, id)? {
             // The outbox knows what a copy waits for, and of an acceptance whose event a kill has lost.
             let own = match self.pending.get(&(id, copy.to.clone())) {
@@ -520,7 +608,7 @@ fn add(fates: &mut Vec<Fate>, state: &str, name: &str) {
     }
 }
 
-fn queued_as(wait: Wait) -> &'static str {
+pub(crate) fn queued_as(wait: Wait) -> &'static str {
     match wait {
         Wait::RecipientToJoin => "queued_unjoined",
         Wait::Grant | Wait::Held | Wait::Retry(Reason::Suspended | Reason::GrantLapsed) => "queued_barred",
@@ -540,6 +628,7 @@ fn tone_of(state: &str) -> Tone {
         "accepted" | "files_waiting" => Tone::Sent,
         "queued" | "queued_unjoined" | "queued_barred" | "checking" | "held" | "files_going" => Tone::Waiting,
         "stopping" | "unstopped" => Tone::Waiting,
+        "superseded" => Tone::Replaced,
         "unknown" | "files_unknown" | "old_phone" | "old_phone_sent_again" => Tone::Unsure,
         _ => Tone::Failed,
     }

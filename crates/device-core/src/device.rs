@@ -348,6 +348,17 @@ impl Device {
         self.parts.directory.missions_from(&mut self.parts.tx, sender).map(Vec::from_iter)
     }
 
+    /// Its own missions in which anyone can give it orders, as of its last connection, each with those who can. There are
+    /// none without [`keeps_senders_missions`](Config::keeps_senders_missions).
+    pub fn order_givers(&mut self) -> Result<Vec<(String, Vec<String>)>> {
+        self.parts.directory.order_givers(&mut self.parts.tx)
+    }
+
+    /// It changes whenever contacts or missions may have. `None` while some of that news has yet to come.
+    pub fn directory_edition(&self) -> Option<u64> {
+        (!self.parts.directory.lags()).then(|| self.parts.directory.through())
+    }
+
     /// Has the next connection bring every grant again. Releases before 0.6.0 did not keep which of a grant's missions
     /// are the device's own, so until then [`missions`](Self::missions) lists them all.
     pub fn fetch_grants_again(&mut self) -> Result<()> {

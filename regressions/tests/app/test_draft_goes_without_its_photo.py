@@ -23,7 +23,7 @@ def test_a_change_of_language_keeps_the_app_open_and_the_draft_whole(deploy, con
     ana.back()
     ana.tap("Settings")
     if not control:
-        ana.run("await page.locator('select').selectOption('fr')")
+        ana.run("await page.getByLabel('Language').selectOption('fr')")
         assert ana.shows("À jour."), ana.text()
     ana.run("await page.keyboard.press('Escape')")
     ana.open("hq")

@@ -1,4 +1,4 @@
-//! Whether a message that has come is still valid.
+//! Whether a message that has come is still valid, and whether it calls for help.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +30,19 @@ struct Expiry {
 
 /// Those of the open orders, so that no view reads all their entries again.
 #[derive(Default)]
-pub(crate) struct Expiries(BTreeMap<Place, Option<Expiry>>);
+pub(crate) struct Expiries(BTreeMap<Place, Ask>);
+
+#[derive(Clone, Copy)]
+pub(super) struct Ask {
+    expiry: Option<Expiry>,
+    pub is_sos: bool,
+}
+
+impl Ask {
+    pub(super) fn has_lapsed(self, now: Now) -> bool {
+        self.expiry.and_then(|it| now.lapse_at(it)) == Some(Lapse::Sure)
+    }
+}
 
 impl Now {
     pub(super) fn lapse_of(self, entry: &Entry) -> Option<Lapse> {
@@ -43,12 +55,12 @@ impl Now {
 }
 
 impl Expiries {
-    pub(super) fn has_lapsed(&mut self, history: &mut History, place: Place, now: Now) -> Result<bool> {
-        let expiry = match self.0.get(&place) {
-            Some(known) => *known,
-            None => *self.0.entry(place).or_insert(history.entry_at(place)?.as_ref().and_then(expiry_of)),
-        };
-        Ok(expiry.and_then(|it| now.lapse_at(it)) == Some(Lapse::Sure))
+    pub(super) fn ask_at(&mut self, history: &mut History, place: Place) -> Result<Ask> {
+        if let Some(known) = self.0.get(&place) {
+            return Ok(*known);
+        }
+        let entry = history.entry_at(place)?.unwrap_or_default();
+        Ok(*self.0.entry(place).or_insert(Ask { expiry: expiry_of(&entry), is_sos: entry.message.sos }))
     }
 }
 

@@ -6,7 +6,7 @@ use postern_seal::threads::{is_worth_threads, map_on_threads};
 use postern_wire::{DeviceId, GrantId, Message, PublicKey, SUITE, Signable, Time, WireError, pb};
 
 use super::Directory;
-use super::missions::{learn_missions, names_unknown_mission, news_of_senders_missions};
+use super::missions::{learn_missions, names_unknown_mission, news_of_order_giver, news_of_senders_missions};
 use crate::Result;
 use crate::identity::Me;
 use crate::records::{self, Edge, Era, Peer};
@@ -116,13 +116,17 @@ impl Directory {
         let tells_anew_of_outsider = !is_outgoing && self.tells_anew_of_outsider(tx, id, &grant)?;
         let senders_missions =
             if edge.recipient == self.own_id { news_of_senders_missions(tx, id, &grant)? } else { None };
+        let gives_orders_in =
+            if edge.recipient == self.own_id { news_of_order_giver(tx, id, &grant)? } else { None };
         let is_news = match self.find_edge(id) {
             None => true,
             // After a restore of the authority, a revocation's number may be below one from the log that was lost.
             Some(known) if edge.revoked && !known.revoked => true,
             Some(known) if known.number > edge.number => false,
             Some(_) if !is_outgoing && names_unknown_mission(tx, &grant)? => true,
-            Some(_) if tells_anew_of_outsider || senders_missions.is_some() => true,
+            Some(_) if tells_anew_of_outsider || senders_missions.is_some() || gives_orders_in.is_some() => {
+                true
+            }
             // An earlier release took it without all that it says of missions.
             Some(known) if known.number == edge.number => {
                 is_outgoing
@@ -149,6 +153,9 @@ impl Directory {
             self.keep_outsider(tx, id, &grant)?;
             if let Some(missions) = senders_missions {
                 tx.records.put(&records::senders_missions().id(&id.0), &missions)?;
+            }
+            if let Some(missions) = gives_orders_in {
+                tx.records.put(&records::order_givers().id(&id.0), &(id, missions))?;
             }
         }
         if is_outgoing || edge.recipient == self.own_id {

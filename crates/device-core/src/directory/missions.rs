@@ -60,6 +60,21 @@ impl Directory {
         Ok(names)
     }
 
+    pub(crate) fn order_givers(&self, tx: &mut Transaction) -> Result<Vec<(String, Vec<String>)>> {
+        let mut by_tag = BTreeMap::<MissionTag, BTreeSet<&str>>::new();
+        for (grant, tags) in tx.records.all(&records::order_givers())? {
+            let edge = self.find_edge(grant).filter(|edge| !edge.revoked);
+            let sender = edge.and_then(|edge| self.find_peer(edge.sender)).filter(|peer| !peer.revoked);
+            for tag in tags {
+                sender.map(|peer| by_tag.entry(tag).or_default().insert(&peer.name));
+            }
+        }
+        let named = |(tag, names): (_, BTreeSet<_>)| {
+            Ok((mission_name(tx, tag)?, names.into_iter().map(String::from).collect()))
+        };
+        by_tag.into_iter().map(named).collect()
+    }
+
     /// Keeps what a verified outgoing grant says besides its edge.
     pub(super) fn keep_reach(
         &mut self,
@@ -150,6 +165,22 @@ pub(super) fn news_of_senders_missions(
         let has_led = !lists(&grant.not_led, tag) || known.contains(tag);
         has_led && !grant.is_from_outsider && !lists(&grant.outside_of, tag)
     };
+    let missions = Vec::from_iter(MissionTag::list(grant.missions()).filter(may_come));
+    Ok((missions != known).then_some(missions))
+}
+
+/// The missions in which an incoming grant's sender can give orders at present, if they are to be kept and have changed.
+pub(super) fn news_of_order_giver(
+    tx: &mut Transaction,
+    id: GrantId,
+    grant: &pb::Grant,
+) -> Result<Option<Vec<MissionTag>>> {
+    if !tx.config.keeps_senders_missions {
+        return Ok(None);
+    }
+    let known = tx.records.find(&records::order_givers().id(&id.0))?.unwrap_or((id, Vec::new())).1;
+    let is_open = !grant.is_held && !grant.is_from_outsider;
+    let may_come = |tag: &MissionTag| is_open && MissionTag::list(&grant.outside_of).all(|it| it != *tag);
     let missions = Vec::from_iter(MissionTag::list(grant.missions()).filter(may_come));
     Ok((missions != known).then_some(missions))
 }

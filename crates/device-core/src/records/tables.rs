@@ -97,6 +97,8 @@ tables! {
     outsiders = b"8": Outsider;
     /// By incoming grant, if the configuration asks for them: the missions whose orders may come on it.
     senders_missions = b"#m": Vec<MissionTag>;
+    /// As those, but only while the edge is open and its sender is a member.
+    order_givers = b"#g": (GrantId, Vec<MissionTag>);
     /// By tag. None is ever forgotten, since an order may still come for it.
     mission_names = b"T": String;
     /// By tag and grant: the outgoing edges that take a mission's orders.
