@@ -68,6 +68,6 @@ The check follows a name that a module only passes on to the file that defines i
 
 A second model read the three commits against the code that they replace: keyed and retyped repeats, previews that are overtaken, cards that return in a restore, 0.6.0's three kinds of card, given-up requests, and the places that 0.5.0 reserved. It found no case that leaves a permission standing.
 
-It found one wrong refusal, http-1261. A request under a caller's id is known by its kind alone, and an import sends one change of members for each mission with leads. So those share an operation, and any other change between two of them refuses the rest, on the first try and on each repeat. The fix is to make the mission part of the name.
+It found one wrong refusal, http-1261. A request under a caller's id is known by its kind alone, and an import sends one change of members for each mission with leads. So those share an operation, and any other change between two of them refuses the rest, on the first try and on each repeat. The mission is now part of the name.
 
 One thing differs, and was left. An answer is now noted even if its request has a revocation of its own. That revocation still comes first, so it matters only if a repeat of a pending one is refused, and a restore then loses it. The next repeat is then refused too, and asks for a new key.

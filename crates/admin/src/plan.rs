@@ -30,8 +30,12 @@ impl Request {
         Hash::of(&[&gist.into_frames().concat()])
     }
 
-    /// The name of its variant, as frames have it.
-    pub fn kind(&self) -> String {
+    /// Tells it from the other requests under one caller's id: the name of its variant, as frames have it. An import
+    /// appoints each mission's leads by a request of its own.
+    pub fn step(&self) -> String {
+        if let Self::ChangeMembers(crate::ChangeMembers { is_from_import: true, join: Some(mission), .. }) = self {
+            return format!("the leads of {mission}");
+        }
         match serde_json::to_value(self) {
             Ok(Value::Object(one)) => one.into_iter().map(|(name, _)| name).collect(),
             other => other.unwrap_or_default().to_string(),

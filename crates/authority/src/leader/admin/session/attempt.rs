@@ -53,7 +53,7 @@ impl Attempt {
     ) -> Self {
         let Some(words) = request.deed() else { return Self::default() };
         let id = match (once, &*request) {
-            (Some(once), _) => Name::Step(once, &request.kind()).id(key.operator_id()),
+            (Some(once), _) => Name::Step(once, &request.step()).id(key.operator_id()),
             // It may name a whole fleet, and must not wait for a hash of that.
             (None, Request::Restrict(it)) if it.selection.issued_by.is_none() => {
                 Name::Call(it.request).id(key.operator_id())
