@@ -32,7 +32,8 @@ pub(crate) async fn show_mission(caller: Caller, Path(mission): Path<Named>) -> 
 pub(crate) struct Rules {
     missions: Vec<Name>,
     talk: Option<Talk>,
-    /// Whom they take in by themselves. Only along with `talk`.
+    /// Whom they take in by themselves. Only along with `talk`, which must not be `all`. With `leads`, all of them
+    /// may write to the leads.
     #[schema(value_type = Option<String>, pattern = r"^(all|named|zone:[\s\S]+)$")]
     members: Option<Fill>,
     until: Option<Whole>,

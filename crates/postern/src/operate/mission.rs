@@ -60,7 +60,8 @@ pub(crate) struct Set {
     /// all, leads (to and from every member), announce (from leads only) or none (only by explicit grants)
     #[arg(long, group = "change", value_parser = word::<Talk>)]
     talk: Option<Talk>,
-    /// Keep the mission filled with all devices, or with those of zone:NAME. `named` ends that
+    /// Keep the mission filled with all devices, or with those of zone:NAME. `named` ends that. With
+    /// `--talk leads`, all of them may write to its leads
     #[arg(long, requires = "talk", value_name = "WHO")]
     members: Option<Fill>,
     /// When the mission ends, in UTC unless it has an offset

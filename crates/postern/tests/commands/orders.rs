@@ -194,3 +194,17 @@ fn an_orders_file_waits_for_nobody_to_join_and_still_reaches_a_joiner() {
         desk.list("--home eva recv --save saved").iter().any(|it| it["event"] == "file")
     });
 }
+
+#[test]
+fn one_rule_lets_the_whole_fleet_write_to_its_lead() {
+    let desk = two_missions();
+    desk.run("mission set everyone --members all --talk all").exits(2).says("--talk leads");
+    desk.json("mission set everyone --members all --talk leads");
+    desk.json("mission join everyone hq --lead");
+    desk.join("eve", &desk.json("device add eve --mission far"));
+    desk.json("--home eve send --to hq safe");
+    assert_eq!(desk.list("--home hq recv")[0]["from"], "eve");
+    desk.run("--home eve send --mission everyone stay").exits(2);
+    desk.json("mission set everyone --talk announce --yes");
+    assert_eq!(desk.list("grant list --from eve --to hq --state active").len(), 0);
+}

@@ -403,12 +403,14 @@ impl Difference {
         self.held.len() + self.reopened.len() + self.ending_later.len() + self.dropouts.len()
     }
 
-    /// Whether the edge's recipient is left in no mission, and its sender goes on leading a filled one.
-    pub(crate) fn ends_with_recipient(&self, directory: &Directory, edge: GrantIndex) -> bool {
+    /// Whether one end of the edge is left in no mission, and the other goes on leading a filled one.
+    pub(crate) fn ends_with_member(&self, directory: &Directory, edge: GrantIndex) -> bool {
         let Grant { sender, recipient, .. } = directory.grants()[edge];
         let [sender, recipient] = [sender, recipient].map(|end| directory.devices().holder(end));
-        let leads = |mission| self.outlook.record(directory, sender, mission).is_some_and(|it| it.leads);
-        !self.outlook.is_in_any_mission(directory, recipient) && directory.missions().filled().any(leads)
+        [(sender, recipient), (recipient, sender)].into_iter().any(|(lead, member)| {
+            let leads = |mission| self.outlook.record(directory, lead, mission).is_some_and(|it| it.leads);
+            !self.outlook.is_in_any_mission(directory, member) && directory.missions().filled().any(leads)
+        })
     }
 
     /// Stands for all the edges that close.

@@ -32,7 +32,12 @@ impl Leavings<'_> {
     }
 
     pub(super) fn dropout(self, device: DeviceIndex, mission: MissionTag) -> Option<Dropout> {
-        self.phones(device).find_map(|phone| self.holds.dropouts.get(&(phone, mission))).copied()
+        self.phones(device).find_map(|phone| self.holds.dropouts.get(&(phone, mission))).map(|it| it.0)
+    }
+
+    /// The revocation that has last told relays of that.
+    pub(super) fn number_of_dropout(self, device: DeviceIndex, mission: MissionTag) -> Option<u64> {
+        self.phones(device).filter_map(|phone| self.holds.dropouts.get(&(phone, mission))).map(|it| it.1).max()
     }
 
     /// The missions that take the name in by themselves, on a footing that is suspended.
@@ -196,9 +201,27 @@ impl Directory {
             && Outlook::PRESENT.permitting(self, &self.grants[index]).all(|it| self.missions.is_filled(it))
     }
 
-    /// The same, for the grant of one who leads such a mission now.
+    /// The same, for a grant from or to one who leads such a mission now.
     pub(crate) fn is_open_for_announcements(&self, index: GrantIndex, now: Time) -> bool {
-        self.announces_to(self.grants[index].sender).is_some() && self.is_only_for_announcements(index, now)
+        let Grant { sender, recipient, .. } = self.grants[index];
+        let is_report = || Outlook::PRESENT.permits(self, &self.grants[index]);
+        (self.announces_to(sender).is_some() || (self.announces_to(recipient).is_some() && is_report()))
+            && self.is_only_for_announcements(index, now)
+    }
+
+    /// The same, for a grant by which a mere member writes to one who leads such a mission, or may have.
+    pub(crate) fn is_only_for_reports(&self, index: GrantIndex, now: Time) -> bool {
+        let Grant { sender, recipient, .. } = self.grants[index];
+        let has_led = |mission| {
+            let leaving = self.leavings().standing(sender, self.missions.tag(mission));
+            leaving.is_some_and(|it| it.has_led != Some(false))
+        };
+        self.may_have_announced(recipient)
+            && self.is_only_for_announcements(index, now)
+            && (!self.may_have_announced(sender)
+                || (self.announces_to(recipient).is_some()
+                    && self.announces_to(sender).is_none()
+                    && !self.missions.filled().any(has_led)))
     }
 
     /// For a grant that does not name the filled mission. See [`pb::Grant::joined`].

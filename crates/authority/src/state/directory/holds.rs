@@ -74,8 +74,9 @@ pub(crate) struct Holds {
     pub(super) last_moves: BTreeMap<DeviceId, Time>,
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
     pub(super) suspensions: BTreeSet<(DeviceId, MissionTag)>,
-    /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants.
-    pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), Dropout>,
+    /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants. Each
+    /// has its revocation's number.
+    pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), (Dropout, u64)>,
     /// When each last returned to the roster with a reservation from before release 0.6.0.
     pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
 }
@@ -213,10 +214,8 @@ impl Holds {
                 if self.suspensions.remove(&membership) {
                     self.leavings.remove(&membership);
                 }
-                self.dropouts.insert(
-                    membership,
-                    if measure.is_suspension { Dropout::Suspended } else { Dropout::Out },
-                );
+                let dropout = if measure.is_suspension { Dropout::Suspended } else { Dropout::Out };
+                self.dropouts.insert(membership, (dropout, number));
             }
             kind => {
                 let is_exception = kind == LeavingKind::Exception;

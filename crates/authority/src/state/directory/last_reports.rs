@@ -7,13 +7,14 @@
 
 use std::time::Duration;
 
+use postern_admin::Fill;
 use postern_wire::limits::RECEIPT_VALIDITY_MAX;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{GrantId, Time, pb};
 
 use super::holds::{Hold, Leaving, ROSTER};
 use super::rules::NEVER;
-use super::{Directory, Footing, GrantIndex, Outlook, Rule};
+use super::{DeviceIndex, Directory, Footing, GrantIndex, MissionIndex, Outlook, Rule};
 use crate::state::measures::subjects;
 
 /// What would permit a held edge, had its sender stayed.
@@ -101,6 +102,7 @@ impl Outlook {
             let rule = self.rule(directory, mission).filter(|rule| rule.lets_talk(has_led(rule), own.leads));
             until = until.max(rule.filter(|_| !is_suspended).map(|rule| rule.until.unwrap_or(NEVER)));
         }
+        until = until.max(self.end_of_dropouts_reports(directory, (grant.sender, recipient), hold));
         let latest = directory.edges().latest_grant(grant.sender, grant.recipient).unwrap_or(index);
         let explicit_until = directory.grants().explicit_until(latest);
         // A mission's key takes nobody off the roster who has edges to the outside. It ends her other grants as she leaves.
@@ -119,5 +121,27 @@ impl Outlook {
             is_renewable: was_explicit && !is_ended,
             was_explicit,
         })
+    }
+
+    /// How long the filled missions that the sender has dropped out of would have let her write to their lead.
+    fn end_of_dropouts_reports(
+        &self,
+        directory: &Directory,
+        (sender, lead): (DeviceIndex, DeviceIndex),
+        hold: Hold,
+    ) -> Option<Time> {
+        let is_cause = |mission: &MissionIndex| {
+            let number = directory.leavings().number_of_dropout(sender, directory.missions().tag(*mission));
+            number.is_some_and(|it| hold.has_run_out || it >= hold.number)
+        };
+        let is_led = |&mission: &MissionIndex| {
+            let footings = [Footing::Rule(mission), Footing::Membership(lead, mission)];
+            self.fills.get(&mission) != Some(&Fill::Named)
+                && self.record(directory, lead, mission).is_some_and(|it| it.leads)
+                && !footings.into_iter().any(|it| self.is_in_doubt(directory, it))
+        };
+        let missions = directory.missions().filled().filter(is_cause).filter(is_led);
+        let rules = missions.filter_map(|it| self.rule(directory, it)).filter(|it| it.lets_talk(false, true));
+        rules.map(|rule| rule.until.unwrap_or(NEVER)).max()
     }
 }

@@ -324,3 +324,69 @@ fn a_sync_takes_out_a_lead_whom_an_import_has_appointed() {
     rig.obey(roster(&[&ROSTER[..], &[("xia", "harbour", false)]].concat()));
     assert!(!rig.is_open("xia", "ana") && rig.is_open("desk", "xia"));
 }
+
+/// The same, and its members write to `desk`.
+fn reporting_fleet() -> Rig {
+    let mut rig = fleet();
+    rig.set(rule("everyone", Talk::Leads));
+    rig
+}
+
+#[test]
+fn one_rule_lets_every_device_write_to_its_leads_and_to_nobody_else() {
+    let mut rig = reporting_fleet();
+    rig.add_devices("harbour", &["xia"]);
+    assert!(rig.is_open("xia", "desk") && rig.is_open("ana", "desk") && !rig.has_grant("ana", "ben"));
+    assert_eq!((rig.tags("desk", "xia"), rig.tags("xia", "desk")), (2, 1), "only a lead gives its orders");
+    let report = rig.mail("ana", "desk");
+    rig.set(rule("everyone", Talk::Announce));
+    assert!(!rig.hands_over(report) && rig.is_open("desk", "ana"));
+    rig.set(rule("everyone", Talk::Leads));
+    assert!(rig.hands_over(report));
+    let all = rig.ask(Request::SetMissions(rule("everyone", Talk::All)));
+    assert_eq!(all.unwrap_err().kind, ErrorKind::BadInput);
+}
+
+#[test]
+fn the_last_reports_of_one_who_has_dropped_out_can_be_released_while_the_lead_could_have_had_them() {
+    let leavings = [roster(&ROSTER[..3]), regroup("ana", Some("ridge"), None), regroup("ana", Some("everyone"), None)];
+    let endings = [
+        Request::SetMissions(rule("everyone", Talk::Announce)),
+        regroup("desk", None, Some(("everyone", false))),
+        regroup("desk", Some("everyone"), None),
+    ];
+    for (leaving, ending) in leavings.iter().flat_map(|it| endings.iter().map(move |ending| (it, ending))) {
+        let mut rig = reporting_fleet();
+        let [report, order] = [("ana", "desk"), ("desk", "ana")].map(|(from, to)| rig.mail(from, to));
+        rig.obey(leaving.clone());
+        assert!(!rig.hands_over(report));
+        rig.release("ana");
+        assert!(rig.hands_over(report) && !rig.hands_over(order) && !rig.is_open("ana", "desk"));
+        rig.obey(ending.clone());
+        assert!(!rig.hands_over(report), "{leaving:?}, then {ending:?}");
+    }
+}
+
+#[test]
+fn a_missions_key_can_replace_and_revoke_its_phones_though_they_write_to_the_desk() {
+    let mut rig = reporting_fleet();
+    let key = rig.key_of("ridge");
+    let replacement = rig.replacement("ana", false);
+    rig.ask_as(key, replacement).unwrap();
+    assert!(rig.is_open("ana", "desk"));
+    let (request, selection) = (RequestId([1; 16]), device("ben"));
+    let revocation = Restrict { request, action: Action::Revoke, selection, ..Default::default() };
+    rig.ask_as(key, Request::Restrict(revocation)).unwrap();
+
+    rig.grant(&[("hq", "desk")]);
+    let replacement = rig.replacement("hq", false);
+    assert_eq!(rig.ask_as(key, replacement).unwrap_err().kind, ErrorKind::Forbidden);
+}
+
+#[test]
+fn a_roster_counts_no_leavers_edge_to_the_desk_as_damage() {
+    let mut rig = reporting_fleet();
+    let Request::SyncRoster(sync) = roster(&ROSTER[..3]) else { unreachable!() };
+    let done = ask!(rig, Request::SyncRoster(SyncRoster { ended_max: Some(0), ..sync }) => DevicesAdded);
+    assert_eq!(done.members.edges.ended, 2);
+}

@@ -210,9 +210,9 @@ fn plan(call: &Call, set: &SetMissions) -> Result<(Rearrangement, Vec<MissionInf
             rule_suspended: is_suspended,
             ..describe(call, &pending, &name, Some(rule), fill.as_ref())
         };
-        if info.members != Fill::Named && !matches!(rule.talk, Talk::Announce | Talk::None) {
+        if info.members != Fill::Named && rule.talk == Talk::All {
             return Err(check::bad_input(format!(
-                "mission {name:?} would keep itself filled, which goes only with `--talk announce` or `--talk none`"
+                "mission {name:?} would keep itself filled, which goes only with `--talk leads`, `announce` or `none`"
             )));
         }
         rules::check_size(&name, rule.talk, info.devices, info.leads)?;

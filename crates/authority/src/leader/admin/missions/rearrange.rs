@@ -89,7 +89,7 @@ pub(crate) fn forecast(
         if counting == Counting::ForRoster {
             let announces = |it: &GrantIndex| directory.is_open_for_announcements(*it, call.time().early);
             for edge in difference.held.iter().copied().filter(announces) {
-                match difference.ends_with_recipient(directory, edge) {
+                match difference.ends_with_member(directory, edge) {
                     true => ended_announcements.to_leavers += 1,
                     false => ended_announcements.others += 1,
                 }

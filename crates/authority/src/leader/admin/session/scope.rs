@@ -217,21 +217,25 @@ impl<'a> Scope<'a> {
                 directory.missions()[mission].name
             )));
         }
-        // A former lead's orders may still be held.
-        self.check_edges(directory.edges().grants_from_name(device))
+        // A former lead's orders may still be held. But any device that the key adds could write to the fleet's leads.
+        let now = self.state.lead.time.early;
+        self.check_edges(
+            directory.edges().grants_from_name(device).filter(|it| !directory.is_only_for_reports(*it, now)),
+        )
     }
 
     fn check_may_revoke(&self, device: DeviceIndex) -> Result<(), Error> {
         self.check_own(device)?;
         let (directory, now) = (&self.state.directory, self.state.lead.time.early);
         // An edge that no rule permits any longer was an ordinary mission's if a rule has granted the way back too,
-        // unless it was between two leads.
+        // unless it was between two leads, or a member's to one.
         let counts = |index: &GrantIndex| {
             let grant = &directory.grants()[*index];
             let back = || directory.edges().latest_grant(grant.recipient, grant.sender);
             !directory.is_only_for_announcements(*index, now)
                 || back().is_some_and(|it| directory.grants().is_by_rule(it))
                     && !directory.may_have_announced(grant.sender)
+                    && !directory.is_only_for_reports(*index, now)
         };
         self.check_edges(directory.edges().grants_of_name(device).filter(counts))
     }

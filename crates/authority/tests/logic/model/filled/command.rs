@@ -9,6 +9,8 @@ use crate::requests::{DAY_MS, grant_rows};
 use crate::rig::ZONES;
 
 pub(super) const NAMES: [Name; 4] = ["ana", "ben", "cem", "dee"];
+/// Only these are given explicit grants to send on.
+pub(super) const GRANTED: &[Name] = NAMES.split_at(2).0;
 const ORDINARY: [Name; 2] = ["red", "blue"];
 pub(super) const FILLABLE: [Name; 2] = ["fleet", "alerts"];
 pub(super) const MISSIONS: [Name; 4] = [ORDINARY[0], ORDINARY[1], FILLABLE[0], FILLABLE[1]];
@@ -78,7 +80,7 @@ impl Command {
             12..16 => (anyone, Self::Leave((name, pick(dice, &MISSIONS)))),
             16..20 => (anyone, Self::Sync(NAMES.into_iter().filter_map(|it| draw_row(dice, it)).collect())),
             20..23 => (anyone, Self::Import { name, mission: pick(dice, &ORDINARY), zone }),
-            23..25 => (FIRST, Self::Grant((pick(dice, &NAMES[..2]), name))),
+            23..25 => (FIRST, Self::Grant((pick(dice, GRANTED), name))),
             25 => (FIRST, Self::ReplaceBroken(name)),
             26..30 => (FIRST, Self::Undo(pick(dice, &[Action::Revoke, Action::Suspend, Action::Resume]))),
             30 => (FIRST, Self::BackUp),
@@ -104,7 +106,19 @@ impl Command {
         (by, command)
     }
 
-    /// The same, all by the good operator.
+    /// As [`Self::draw`], with more rules, of which most let a filled mission's members write to its leads.
+    pub(super) fn draw_with_reports(dice: &mut Entropy) -> (Name, Self) {
+        let (by, mut command) = match dice.below(8) {
+            0 => (FIRST, Self::Set { mission: FILLABLE[0], talk: Talk::Leads, fill: Some(Fill::All) }),
+            _ => Self::draw(dice),
+        };
+        if let Self::Set { talk: talk @ Talk::Announce, .. } = &mut command {
+            *talk = pick(dice, &[Talk::Leads, Talk::Leads, Talk::Announce]);
+        }
+        (by, command)
+    }
+
+    /// The same as [`Self::draw_around_rosters`], all by the good operator.
     pub(super) fn draw_without_thief(dice: &mut Entropy) -> (Name, Self) {
         (FIRST, Self::draw_around_rosters(dice).1)
     }

@@ -94,7 +94,22 @@ impl Members {
     }
 
     pub(super) fn announces(&self, mission: Name) -> bool {
-        self.missions[mission].talk.0 == Talk::Announce && !self.missions[mission].is_suspended
+        matches!(self.missions[mission].talk.0, Talk::Announce | Talk::Leads)
+            && !self.missions[mission].is_suspended
+    }
+
+    /// Whether any mission's rule lets one write to the other.
+    pub(super) fn may_write(&self, from: Name, to: Name) -> bool {
+        self.missions.iter().any(|(&mission, own)| {
+            let seats = [(from, mission), (to, mission)];
+            let may_talk = match own.talk.0 {
+                Talk::None => false,
+                Talk::Announce => self.leads(seats[0]),
+                Talk::Leads => self.leads(seats[0]) || self.leads(seats[1]),
+                Talk::All => true,
+            };
+            may_talk && !own.is_suspended && seats.iter().all(|it| self.is_in(*it) && !self.is_suspended(*it))
+        })
     }
 
     fn seats_of(&self, name: Name) -> impl Iterator<Item = Seat> {

@@ -5,6 +5,7 @@
 //! and tending finds nothing left to close or reopen. `promises` judges the members once more, by rules of its own.
 
 mod command;
+mod edges;
 mod members;
 mod orders;
 mod promises;
@@ -161,6 +162,7 @@ fn play_with(draw: fn(&mut Entropy) -> (Name, Command), seed: u64, story: &mut S
                 *story += " is refused";
             }
             network.check_members(&members, &promises)?;
+            edges::judge(&network, &members)?;
             orders.judge(&network, &members)
         });
         agreement.unwrap_or_else(|fault| panic!("{fault}"));
@@ -170,6 +172,11 @@ fn play_with(draw: fn(&mut Entropy) -> (Name, Command), seed: u64, story: &mut S
 #[test]
 fn no_command_leaves_a_filled_missions_orders_to_a_former_member() {
     play_seeds(play);
+}
+
+#[test]
+fn members_write_to_a_filled_missions_leads_exactly_while_its_rule_says_so() {
+    play_seeds(|seed, story| play_with(Command::draw_with_reports, seed, story));
 }
 
 #[test]
