@@ -33,7 +33,10 @@ impl Request {
     /// Tells it from the other requests under one caller's id: the name of its variant, as frames have it. An import
     /// appoints each mission's leads by a request of its own.
     pub fn step(&self) -> String {
-        if let Self::ChangeMembers(crate::ChangeMembers { is_from_import: true, join: Some(mission), .. }) = self {
+        if let Self::ChangeMembers(crate::ChangeMembers {
+            is_from_import: true, join: Some(mission), ..
+        }) = self
+        {
             return format!("the leads of {mission}");
         }
         match serde_json::to_value(self) {

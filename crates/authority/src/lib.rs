@@ -58,6 +58,8 @@ pub use state::Marks;
 use state::State;
 
 const IDLE_POLL: Duration = Duration::from_secs(1);
+/// Some tens of milliseconds, here and at a relay.
+const EDGES_AN_ENTRY: usize = 32_768;
 
 /// One authority node.
 pub struct Authority {
@@ -89,6 +91,7 @@ pub struct Authority {
     /// Links from before a change of leader, to be turned away at the next poll.
     outdated: Vec<(LinkId, Service)>,
     worker: Box<dyn Fn(Job) + Send>,
+    edges_an_entry: usize,
 }
 
 impl Authority {
@@ -117,12 +120,23 @@ impl Authority {
             links: BTreeMap::new(),
             outdated: Vec::new(),
             worker: Box::new(|job| job()),
+            edges_an_entry: EDGES_AN_ENTRY,
         })
     }
 
     /// Says how to run a job on another thread. Until then each is run at once, within the poll.
     pub fn set_worker(&mut self, worker: impl Fn(Job) + Send + 'static) {
         self.worker = Box::new(worker);
+    }
+
+    /// From its next reign on, a device with more grants has them changed in parts. Tests make hubs of a few phones by it.
+    pub fn set_edges_an_entry(&mut self, most: usize) {
+        self.edges_an_entry = most;
+    }
+
+    /// Whether a change to a hub's edges is still under way.
+    pub fn has_remainders(&self) -> bool {
+        !self.state.directory.remainders.is_empty()
     }
 
     pub fn take_proposals(&mut self) -> Vec<Command> {
@@ -206,7 +220,8 @@ impl Authority {
     pub fn leading(&mut self, now: BootTime, term: u64) {
         self.following(None);
         self.shelf.begin_reign();
-        self.leader = Some(Box::new(Leader::new(&self.state, term, now, &mut self.entropy)));
+        self.leader =
+            Some(Box::new(Leader::new(&self.state, term, now, &mut self.entropy, self.edges_an_entry)));
     }
 
     pub fn following(&mut self, leader: Option<Contact>) {

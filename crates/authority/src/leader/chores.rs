@@ -25,9 +25,10 @@ pub(super) struct Chores {
     raises: Raises,
     clearances: ClearanceRequests,
     testimonies: Testimonies,
-    /// This and the next: the last proposal of its kind, which the next one waits for.
+    /// This and the next two: the last proposal of its kind, which the next one waits for.
     committing: Ticket,
     announcing: Ticket,
+    working_off: Ticket,
 
     bulk_rests_until: BootTime,
     /// The [`Change::Advance`] proposals that are not applied yet.
@@ -110,6 +111,9 @@ impl Chores {
         while self.advancing.pop_front_if(|ticket| log.is_applied(*ticket)).is_some() {}
         while self.advancing.len() < turn.state.directory.steps_left().min(BULK_IN_FLIGHT_MAX / 2) {
             self.advancing.push_back(log.propose(turn.now, vec![Change::Advance]));
+        }
+        if !turn.state.directory.remainders.is_empty() && log.is_applied(self.working_off) {
+            self.working_off = log.propose(turn.now, vec![Change::WorkOffRemainder]);
         }
         self.testimonies.propose(turn, log);
     }

@@ -55,8 +55,14 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub(crate) fn new(state: &State, term: u64, now: BootTime, entropy: &mut Entropy) -> Self {
-        Self { reign: Reign::begin(state, term, now, entropy), sessions: Sessions::default() }
+    pub(crate) fn new(
+        state: &State,
+        term: u64,
+        now: BootTime,
+        entropy: &mut Entropy,
+        edges_an_entry: usize,
+    ) -> Self {
+        Self { reign: Reign::begin(state, term, now, entropy, edges_an_entry), sessions: Sessions::default() }
     }
 
     pub(crate) fn reign(&self) -> &Reign {

@@ -28,7 +28,12 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub(super) fn begin(now: BootTime, entropy: &mut Entropy, is_from_backup: bool) -> Self {
+    pub(super) fn begin(
+        now: BootTime,
+        entropy: &mut Entropy,
+        is_from_backup: bool,
+        edges_an_entry: usize,
+    ) -> Self {
         let reign = entropy.number().max(1);
         let mut proposer = Self {
             reign,
@@ -40,7 +45,7 @@ impl Proposer {
         };
         proposer.propose(
             now,
-            [Change::Upgrade, Change::WitnessCommits]
+            [Change::Upgrade, Change::WitnessCommits, Change::SetEdgesAnEntry(edges_an_entry)]
                 .into_iter()
                 .chain(is_from_backup.then_some(Change::Close))
                 .collect(),

@@ -53,10 +53,16 @@ pub(crate) struct Reign {
 }
 
 impl Reign {
-    pub(super) fn begin(state: &State, term: u64, now: BootTime, entropy: &mut Entropy) -> Self {
+    pub(super) fn begin(
+        state: &State,
+        term: u64,
+        now: BootTime,
+        entropy: &mut Entropy,
+        edges_an_entry: usize,
+    ) -> Self {
         Self {
             term,
-            log: Proposer::begin(now, entropy, state.restore.is_from_backup),
+            log: Proposer::begin(now, entropy, state.restore.is_from_backup, edges_an_entry),
             tending: Tending::default(),
             lanes: Lanes::default(),
             unreported_replacements: BTreeSet::new(),

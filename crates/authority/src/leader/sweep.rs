@@ -1,4 +1,4 @@
-//! Goes round all devices for the lead of a filled mission, whose edges are too many to tend from its own end.
+//! Goes round all devices for a hub or the lead of a filled mission, whose edges are too many to tend from its own end.
 
 use std::collections::BTreeMap;
 

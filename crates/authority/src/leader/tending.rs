@@ -64,6 +64,8 @@ pub(super) struct Tending {
     /// The lines of the names that requests are changing in several entries, and the devices passed over for that.
     changing: Vec<Weak<BTreeSet<DeviceIndex>>>,
     passed_over: BTreeSet<DeviceIndex>,
+    /// The hubs that are passed over until their remainders are worked off.
+    unsettled: BTreeSet<DeviceIndex>,
 }
 
 /// What one entry will do.
@@ -110,8 +112,10 @@ impl Tending {
 
     fn passes_over(&mut self, state: &State, device: DeviceIndex) -> bool {
         let is_changing = self.is_changing(state, device);
+        let is_unsettled = state.directory.has_remainder(device);
         self.passed_over.extend(is_changing.then_some(device));
-        is_changing
+        self.unsettled.extend(is_unsettled.then_some(device));
+        is_changing || is_unsettled
     }
 
     /// Whether a device that was hurried still lacks grants.
@@ -130,7 +134,7 @@ impl Tending {
                 self.unseen.extend(part.with(filling).devices(directory))
             }
             Change::SyncGrants { cuts, .. } => {
-                self.unseen.extend(cuts.iter().map(|cut| directory.grants()[cut.grant].sender))
+                self.unseen.extend(cuts.iter().map(|cut| directory.tended_end(cut.grant)))
             }
             Change::Restrict(order) | Change::Release(order) => {
                 let kinds = [MeasureKind::ResumeGrant, MeasureKind::ReleaseQuarantine];
@@ -177,6 +181,7 @@ impl Tending {
         if self.changing.extract_if(.., |lines| lines.strong_count() == 0).count() > 0 {
             self.unseen.append(&mut self.passed_over);
         }
+        self.unseen.extend(self.unsettled.extract_if(.., |it| !state.directory.has_remainder(*it)));
         self.note_new_grants(state, &mut work);
         while let Some((_, device)) = self.schedule.first().copied().filter(|(due, _)| *due <= now) {
             self.reschedule(device, None);
@@ -207,8 +212,8 @@ impl Tending {
         let end =
             (directory.grants().len() as GrantIndex).min(self.next_grant + 4 * COST_A_POLL as GrantIndex);
         let explicit = (self.next_grant..end).filter(|grant| !directory.grants().is_by_rule(*grant));
-        let senders = explicit.map(|grant| directory.grants()[grant].sender);
-        self.unseen.extend(senders.filter(|sender| directory.has_rule_for(*sender)));
+        let ends = explicit.map(|grant| directory.tended_end(grant));
+        self.unseen.extend(ends.filter(|end| directory.has_rule_for(*end)));
         let lacks = |grant: &GrantIndex| directory.edges().lacks_dormant_grant(&directory.grants()[*grant]);
         work.lack_dormant_grants.extend((self.next_grant..end).filter(lacks));
         work.cost += (end - std::mem::replace(&mut self.next_grant, end)) as usize / 8;
@@ -221,7 +226,12 @@ impl Tending {
             self.next_device += 1;
             Some(device)
         });
-        if let Some(lead) = next.filter(|it| state.directory.announces_to(*it).is_some()) {
+        let needs_sweep = |&it: &DeviceIndex| {
+            let directory = &state.directory;
+            (directory.is_tended_from_afar(it) || directory.leads_too_many(it))
+                && !directory.has_remainder(it)
+        };
+        if let Some(lead) = next.filter(needs_sweep) {
             self.sweep.go_round(self.awaited.contains(&lead).then_some(lead));
         }
         next.or_else(|| self.sweep.next(state.directory.devices().len()))

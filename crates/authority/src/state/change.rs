@@ -318,6 +318,10 @@ pub(crate) enum Change {
     /// Gives a card to the first operator or the root key, which the genesis has made without one.
     WitnessOperator(OperatorIndex),
     Record(Line),
+    /// Opens every reign. A name with more grants than this is a hub.
+    SetEdgesAnEntry(usize),
+    /// One bounded part of what changes to hubs have left.
+    WorkOffRemainder,
 }
 
 impl From<Line> for Change {

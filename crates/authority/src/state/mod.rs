@@ -178,6 +178,7 @@ pub(crate) struct Version7 {
     operations: Operations,
     /// One for each entry of the audit trail. An earlier snapshot has none.
     records: Table<Record>,
+    remainders: Remainders,
 }
 
 impl Image {
@@ -227,6 +228,9 @@ impl State {
         directory.versions_read = image.version_5.versions_read;
         directory.ruled_anew = image.version_5.ruled_anew;
         directory.arrivals = image.version_6.arrivals;
+        directory.remainders = image.version_7.remainders;
+        let (devices, grants) = (directory.devices().len(), directory.grants().len());
+        directory.remainders.is_within(devices, grants).then_some(()).ok_or(FormatError::Dangling)?;
         directory.joinings = image.version_4.joinings;
         directory.earlier_issues = image.version_4.earlier_issues;
         for (number, revocation) in (1..).map_while(|number| Some((number, revocations.get(number)?))) {
@@ -303,7 +307,11 @@ impl State {
                 ruled_anew: self.directory.ruled_anew.clone(),
             },
             version_6: Version6 { arrivals: self.directory.arrivals.clone() },
-            version_7: Version7 { operations: self.operations.clone(), records: self.audit.records.clone() },
+            version_7: Version7 {
+                operations: self.operations.clone(),
+                records: self.audit.records.clone(),
+                remainders: self.directory.remainders.clone(),
+            },
             version_4: Version4 {
                 testimony_parts: self.revocations.testimony_parts.clone(),
                 has_marked_outsiders: self.has_marked_outsiders,
@@ -387,6 +395,7 @@ impl State {
     fn is_reissuing(&self) -> bool {
         !self.has_tagged_grants
             || self.directory.count_outdated() > 0
+            || !self.directory.remainders.is_empty()
             || self.directory.missions().filled().any(|it| self.author_of_fill(it).is_none())
     }
 
@@ -449,6 +458,8 @@ impl State {
             Change::Activate { import } => directory.imports.activate(*import),
             Change::Discard { import } => directory.imports.discard(*import),
             Change::Advance => directory.advance(),
+            Change::SetEdgesAnEntry(most) => directory.remainders.edges_an_entry = Some((*most).max(1)),
+            Change::WorkOffRemainder => self.work_off_remainder(),
             Change::Reinvite { device, issue, expires_at } => {
                 directory.reinvite(*device, *issue, *expires_at)
             }

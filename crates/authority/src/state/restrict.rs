@@ -12,7 +12,9 @@ use postern_wire::{
 
 use super::State;
 use super::change::Ending;
-use super::directory::{Cut, Difference, GrantIndex, Outlook, Part, Rearrangement};
+use super::directory::{
+    Cut, Difference, GrantIndex, Outlook, Part, Postponed, Rearrangement, Remainder, Work,
+};
 use super::measures::{describe, measure, subjects};
 use super::operators::{Issue, UNKNOWN_OPERATOR};
 use super::revocations::{Order, Revocation};
@@ -103,7 +105,16 @@ impl State {
             return;
         }
         let mut order = order.clone();
-        let difference = Difference::of(&self.directory, &self.with_bases(change), now);
+        let (difference, Postponed { hubs, grants }) =
+            Difference::of(&self.directory, &self.with_bases(change), now);
+        let bare = Order {
+            request: order.request,
+            issue: order.issue,
+            reason: order.reason.clone(),
+            measures: Vec::new(),
+        };
+        let work = Work::Review { order: bare, is_only_review: difference.is_only_review };
+        self.directory.remainders.add(Remainder { hubs: hubs.clone(), work, grants, now });
         order.measures.extend(difference.measures(&self.directory).into_iter().map(Proto));
         let vacancies = self.directory.vacancies(change);
         for (mission, rule) in &change.rules {
@@ -133,8 +144,31 @@ impl State {
         }
         self.directory.note_arrivals(vacancies, now);
         // Only its grants stop a former lead of a filled mission from giving orders.
-        if !order.measures.is_empty() || !change.ignores_fills {
+        if !hubs.is_empty() && !change.ignores_fills {
+            self.directory.reissue_later_since(outdated, hubs, now);
+        } else if !order.measures.is_empty() || !change.ignores_fills {
             self.directory.reissue_since(outdated);
+        }
+    }
+
+    pub(super) fn work_off_remainder(&mut self) {
+        let Some(Remainder { work, grants, now, .. }) = self.directory.remainders.take_part() else { return };
+        match work {
+            Work::PassOn => self.directory.pass_on_part(&grants, now),
+            Work::Reissue { outdated_at } => self.directory.reissue_part(&grants, outdated_at),
+            Work::Review { order, is_only_review } => {
+                let now = now.max(self.lead.time.early);
+                let difference = Difference::of_postponed(&self.directory, &grants, is_only_review, now);
+                let measures = difference.measures(&self.directory).into_iter();
+                let measures =
+                    Vec::from_iter(measures.map(|it| Proto(pb::Measure { is_late_part: true, ..it })));
+                if !measures.is_empty() {
+                    let request =
+                        RequestId(Hash::of(&[&order.request.0, &self.revocations.hash().0]).first_half());
+                    self.restrict_and_reissue(&Order { request, measures, ..order });
+                    self.directory.remainders.last_request = Some(request);
+                }
+            }
         }
     }
 
@@ -238,6 +272,10 @@ impl State {
         } else {
             trim(self, &mut order);
             self.restrict(&order);
+        }
+        // The audit trail has only the first part.
+        if order.measures.iter().any(|it| it.0.is_late_part) {
+            return;
         }
         let entry = AuditEntry {
             at: order.issue.at,

@@ -84,6 +84,7 @@ pub(crate) struct Rig {
     /// Of the nodes that answer the leader.
     pub node_keys: Vec<SigningKey>,
     genesis: Genesis,
+    edges_an_entry: Option<usize>,
     links: u64,
     due: BootTime,
 }
@@ -136,12 +137,20 @@ impl Rig {
             nodes: genesis.authorities.clone(),
             node_keys: node_keys.into(),
             genesis,
+            edges_an_entry: None,
             links: 0,
             due: BootTime::default(),
         };
         rig.authority.note_new();
         rig.authority.leading(rig.now, 1);
         rig
+    }
+
+    /// Call it before the first step. A name with more grants is then a hub, under every leader.
+    pub(crate) fn make_hubs_above(&mut self, grants: usize) {
+        self.edges_an_entry = Some(grants);
+        self.authority.set_edges_an_entry(grants);
+        self.authority.leading(self.now, 1);
     }
 
     pub(crate) fn add_relays(&mut self, a_zone: usize) {
@@ -212,6 +221,7 @@ impl Rig {
             self.authority.restore(Snapshot::read(backup).unwrap());
         }
         self.authority.keep_too(kept);
+        self.edges_an_entry.into_iter().for_each(|most| self.authority.set_edges_an_entry(most));
         self.proposed.clear();
         self.wires.closed.extend((0..=self.links).map(LinkId));
         self.authority.leading(self.now, 2);

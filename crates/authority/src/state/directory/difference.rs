@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::acts::Acts;
 use super::dropouts::Dropouts;
+use super::holds::Hold;
 use super::last_reports::LastReports;
 use super::rules::{NEVER, Shift};
 use super::*;
@@ -172,11 +173,25 @@ impl Rearrangement {
             Footing::Rule(mission) => Some(mission),
             Footing::Membership(..) => None,
         });
-        let missions = ruled.chain(suspended).chain(self.filling.inherited.iter().copied());
+        let missions = Vec::from_iter(ruled.chain(suspended).chain(self.filling.inherited.iter().copied()));
+        let spared = self.spared_hub(directory, &missions);
         let relisted = self.relisted.iter().map(|grant| directory.grants()[*grant].sender);
         let named = self.regrouped().chain(self.reviewed.iter().copied()).chain(relisted);
-        let all = missions.flat_map(|it| &directory.missions().members(it).all).copied().chain(named);
+        let members = missions.iter().flat_map(|it| &directory.missions().members(*it).all).copied();
+        let all = members.filter(|it| Some(*it) != spared).chain(named);
         all.map(|device| directory.devices().holder(device)).collect()
+    }
+
+    /// A hub that leads these missions, of which the other members have all the edges that their rules can change.
+    fn spared_hub(&self, directory: &Directory, missions: &[MissionIndex]) -> Option<DeviceIndex> {
+        let members = || missions.iter().map(|it| directory.missions().members(*it));
+        let hub = members().flat_map(|it| &it.leads).copied().find(|it| directory.is_hub(*it))?;
+        let is_all_on_record =
+            self.fill.is_none() && !missions.iter().any(|it| directory.missions().is_filled(*it));
+        (is_all_on_record
+            && members().all(|it| it.leads.contains(&hub) || !it.all.contains(&hub))
+            && members().flat_map(|it| &it.all).all(|it| *it == hub || !directory.is_hub(*it)))
+        .then_some(hub)
     }
 }
 
@@ -225,8 +240,16 @@ pub(crate) struct Difference {
     uncounted: (Vec<DeviceIndex>, Vec<GrantIndex>),
     /// Leavings whose releases are yet to be looked for.
     leaving: Vec<(DeviceIndex, MissionTag)>,
-    is_only_review: bool,
+    pub is_only_review: bool,
     now: Time,
+}
+
+/// What one entry leaves undecided.
+#[derive(Default)]
+pub(crate) struct Postponed {
+    /// By their lines.
+    pub hubs: Vec<DeviceIndex>,
+    pub grants: Vec<GrantIndex>,
 }
 
 impl Difference {
@@ -325,9 +348,21 @@ impl Difference {
         }
     }
 
-    pub(crate) fn of(directory: &Directory, change: &Rearrangement, now: Time) -> Self {
+    /// As much of it as one entry does.
+    pub(crate) fn of(directory: &Directory, change: &Rearrangement, now: Time) -> (Self, Postponed) {
         let mut this = Self::begin(directory, change, now);
+        let hubs = Vec::from_iter(this.unseen.extract_if(.., |it| directory.is_hub(*it)));
         this.advance(directory, change, usize::MAX);
+        let mut postponed = Postponed::default();
+        for hub in hubs {
+            postponed.hubs.push(directory.devices()[hub].line);
+            for index in directory.edges().grants_of_name(hub) {
+                match this.can_wait(directory, index) {
+                    true => postponed.grants.push(index),
+                    false => this.look_at(directory, index),
+                }
+            }
+        }
         // Only the part that changes the rule can tell which releases that takes back.
         if change.only.is_some()
             && !(change.rules.is_empty() && change.suspensions.is_empty() && change.filling.acts.is_empty())
@@ -335,7 +370,46 @@ impl Difference {
             let released = directory.holds().released().filter_map(|id| directory.grants().by_id(id));
             released.for_each(|index| this.review_release(directory, index));
         }
+        (this, postponed)
+    }
+
+    /// Whether the state after the change is all that it takes to judge the grant's edge.
+    ///
+    /// A release or a recovered hold is judged by the state before it too. And whoever reopens an explicit grant must
+    /// be known to `--issued-by`, though any later change to the same edge could do what a remainder has yet to.
+    fn can_wait(&self, directory: &Directory, index: GrantIndex) -> bool {
+        let is_plain = |hold: Hold| {
+            let is_special = hold.is_recovered || hold.is_withdrawal || hold.released_before.is_some();
+            !is_special && !directory.grants().has_explicit_term(index, self.now)
+        };
+        directory.holds().on(directory.grants()[index].id).is_none_or(is_plain)
+            && !self.closing.contains(&index)
+            && !self.is_undecided(directory, index)
+    }
+
+    /// Of edges that an earlier entry has postponed. They may have had new grants since.
+    pub(crate) fn of_postponed(
+        directory: &Directory,
+        grants: &[GrantIndex],
+        is_only_review: bool,
+        now: Time,
+    ) -> Self {
+        let mut this = Self { is_only_review, ..Self::begin(directory, &Rearrangement::default(), now) };
+        for &Grant { sender, recipient, .. } in grants.iter().map(|it| &directory.grants()[*it]) {
+            directory
+                .edges()
+                .with_dormant(sender, recipient)
+                .for_each(|index| this.look_at(directory, index));
+        }
         this
+    }
+
+    fn is_undecided(&self, directory: &Directory, index: GrantIndex) -> bool {
+        let (undecided, grant) = (&self.outlook.undecided, &directory.grants()[index]);
+        !undecided.is_empty()
+            && <[_; 2]>::from(directory.edges().edge_key(grant.sender, grant.recipient))
+                .iter()
+                .any(|it| undecided.contains(it))
     }
 
     /// Looks at about so many edges, and returns whether none is left.
@@ -484,13 +558,10 @@ impl Difference {
     }
 
     fn look_at(&mut self, directory: &Directory, index: GrantIndex) {
-        let grant = &directory.grants()[index];
         if !directory.is_replaying_release {
             self.review_release(directory, index);
         }
-        let (from, to) = directory.edges().edge_key(grant.sender, grant.recipient);
-        let is_undecided = self.outlook.undecided.contains(&from) || self.outlook.undecided.contains(&to);
-        if is_undecided
+        if self.is_undecided(directory, index)
             && !(self.reopening.contains(&index) && self.outlook.reopens(directory, index, self.now))
         {
             return;

@@ -8,6 +8,7 @@ use super::dates::Dates;
 use super::devices::Devices;
 use super::grants::Grants;
 use super::holds::Holds;
+use super::hubs::Remainders;
 use super::records::*;
 use crate::state::measures::subjects;
 
@@ -17,7 +18,7 @@ pub(crate) enum Edge {
     Ungranted,
     Granted(GrantIndex),
     /// Suspended or held under the grant of an earlier phone. Relays know both by grant, so the present
-    /// phones get none with a term until the edge opens again.
+    /// phones get none with a term until the edge opens again. Or else it is yet to be passed on to a hub's new phone.
     Held(GrantIndex),
     /// Suspended, and ended by release 0.2.0 without cause. Nothing grants it until it is resumed.
     Barred(GrantIndex),
@@ -32,14 +33,30 @@ pub(crate) struct Edges<'a> {
     grants: &'a Grants,
     holds: &'a Holds,
     dates: &'a Dates,
+    remainders: &'a Remainders,
 }
 
 impl<'a> Edges<'a> {
-    pub(super) fn new(devices: &'a Devices, grants: &'a Grants, holds: &'a Holds, dates: &'a Dates) -> Self {
-        Self { devices, grants, holds, dates }
+    pub(super) fn new(
+        devices: &'a Devices,
+        grants: &'a Grants,
+        holds: &'a Holds,
+        dates: &'a Dates,
+        remainders: &'a Remainders,
+    ) -> Self {
+        Self { devices, grants, holds, dates, remainders }
     }
 
     pub(crate) fn edge(self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
+        let edge = self.edge_as_granted(sender, recipient);
+        let is_to_be_passed_on = edge == Edge::Ungranted
+            && [sender, recipient].iter().any(|end| self.remainders.is_passing_on(self.devices[*end].line));
+        let latest = is_to_be_passed_on.then(|| self.latest_grant(sender, recipient)).flatten();
+        latest.filter(|it| !self.is_closed(&self.grants[*it])).map_or(edge, Edge::Held)
+    }
+
+    /// Whatever a hub's new phone is yet to be given.
+    pub(super) fn edge_as_granted(self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
         let is_own = |index: &GrantIndex| {
             let grant = &self.grants[*index];
             (grant.sender, grant.recipient) == (sender, recipient) && !self.is_closed(grant)
@@ -133,8 +150,7 @@ impl<'a> Edges<'a> {
 
     /// The suspended edges that a name's present phone has no grant for.
     pub(crate) fn held_edges_of(self, device: DeviceIndex) -> usize {
-        let latest = self.latest_grants_of_name(device);
-        latest.into_iter().filter(|grant| self.is_holding(&self.grants[*grant])).count()
+        self.grants_of_name(device).filter(|grant| self.is_holding(&self.grants[*grant])).count()
     }
 
     /// All that a restriction of this grant's edge must name: the latest, with any twin that a restore has

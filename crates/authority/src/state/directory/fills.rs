@@ -35,9 +35,16 @@ impl Leavings<'_> {
         self.phones(device).find_map(|phone| self.holds.dropouts.get(&(phone, mission))).map(|it| it.0)
     }
 
-    /// The revocation that has last told relays of that.
-    pub(super) fn number_of_dropout(self, device: DeviceIndex, mission: MissionTag) -> Option<u64> {
-        self.phones(device).filter_map(|phone| self.holds.dropouts.get(&(phone, mission))).map(|it| it.1).max()
+    /// The number and the date of the revocation that has last told relays of that.
+    pub(super) fn revocation_of_dropout(
+        self,
+        device: DeviceIndex,
+        mission: MissionTag,
+    ) -> Option<(u64, Time)> {
+        self.phones(device)
+            .filter_map(|phone| self.holds.dropouts.get(&(phone, mission)))
+            .map(|it| it.1)
+            .max()
     }
 
     /// The missions that take the name in by themselves, on a footing that is suspended.

@@ -22,6 +22,8 @@ pub(crate) struct Grants {
     by_lines: ByLines,
     /// By the recipient.
     incoming: Vec<Vec<GrantIndex>>,
+    /// From and to each line.
+    counts: Vec<u32>,
 }
 
 impl Deref for Grants {
@@ -39,7 +41,13 @@ impl Grants {
         let (mut by_lines, mut incoming) = (ByLines::default(), vec![Vec::new(); records.devices.len()]);
         let by_sender =
             || grants().for_each(|(index, it)| by_lines.insert(line(it.sender), line(it.recipient), index));
-        let by_recipient = || grants().for_each(|(index, it)| incoming[it.recipient as usize].push(index));
+        let mut counts = vec![0; lines.len()];
+        let by_recipient = || {
+            for (index, it) in grants() {
+                incoming[it.recipient as usize].push(index);
+                [it.sender, it.recipient].into_iter().for_each(|end| counts[line(end) as usize] += 1);
+            }
+        };
         let (ids, _) = helpers.join(|| ById::of(&records.grants), || helpers.join(by_sender, by_recipient));
         // In version 1 every grant was explicit.
         let mut explicit_until = added.explicit_until.clone();
@@ -54,6 +62,7 @@ impl Grants {
             ids,
             by_lines,
             incoming,
+            counts,
         }
     }
 
@@ -69,6 +78,14 @@ impl Grants {
     /// To this very phone.
     pub(crate) fn to(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
         self.incoming.get(device as usize).into_iter().flatten().copied()
+    }
+
+    pub(super) fn count_of_line(&self, line: DeviceIndex) -> usize {
+        self.counts.get(line as usize).map_or(0, |count| *count as usize)
+    }
+
+    pub(super) fn counts_by_line(&self) -> impl Iterator<Item = (DeviceIndex, usize)> {
+        (0..).zip(self.counts.iter().map(|count| *count as usize))
     }
 
     pub(super) fn between_lines(
@@ -121,6 +138,8 @@ impl Grants {
         self.by_lines.insert(devices[sender].line, devices[recipient].line, index);
         self.incoming.resize(devices.len(), Vec::new());
         self.incoming[recipient as usize].push(index);
+        self.counts.resize(devices.len(), 0);
+        [sender, recipient].into_iter().for_each(|end| self.counts[devices[end].line as usize] += 1);
         index
     }
 

@@ -34,6 +34,15 @@ pub(crate) struct Hold {
     pub is_recovered: bool,
     /// An operator has let through what reached a relay before this time.
     pub released_before: Option<Time>,
+    /// It is in a later part of a change to a hub, and has the date of the first.
+    is_late_part: bool,
+}
+
+impl Hold {
+    /// Whether the change that made the hold came after the revocation with that number and date.
+    pub(super) fn is_later_than(&self, number: u64, at: Time) -> bool {
+        self.number > number && !(self.is_late_part && self.since <= at)
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -75,8 +84,8 @@ pub(crate) struct Holds {
     /// Those of the leavings that only suspend a membership or a rule, which a key in doubt has made.
     pub(super) suspensions: BTreeSet<(DeviceId, MissionTag)>,
     /// Kept apart from the leavings, since they say nothing of a device's own missions or its explicit grants. Each
-    /// has its revocation's number.
-    pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), (Dropout, u64)>,
+    /// has its revocation's number and date.
+    pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), (Dropout, (u64, Time))>,
     /// When each last returned to the roster with a reservation from before release 0.6.0.
     pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
 }
@@ -146,6 +155,7 @@ impl Holds {
                     has_run_out: measure.has_run_out,
                     is_recovered,
                     released_before: None,
+                    is_late_part: measure.is_late_part,
                 };
                 for grant in grants {
                     let hold = self.grants.entry(grant).or_insert(new);
@@ -215,7 +225,7 @@ impl Holds {
                     self.leavings.remove(&membership);
                 }
                 let dropout = if measure.is_suspension { Dropout::Suspended } else { Dropout::Out };
-                self.dropouts.insert(membership, (dropout, number));
+                self.dropouts.insert(membership, (dropout, (number, at)));
             }
             kind => {
                 let is_exception = kind == LeavingKind::Exception;

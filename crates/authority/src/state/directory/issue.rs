@@ -135,6 +135,10 @@ impl Directory {
             self.missions().memberships(old).to_vec(),
         );
         self.note_memberships(self.devices.holder(old));
+        if self.is_hub(old) {
+            let (hubs, grants) = (vec![self.devices[old].line], self.edges().grants_of_name(old).collect());
+            return self.remainders.add(Remainder { hubs, work: Work::PassOn, grants, now: not_before });
+        }
         for grant in self.edges().latest_grants_of_name(old) {
             self.pass_on(grant, not_before);
         }
@@ -192,10 +196,21 @@ impl Directory {
         not_before: Time,
     ) {
         let is_gone = |end| self.devices[end].restriction.is_revoked() || self.leavings().is_leaver(end);
-        if is_gone(sender) || is_gone(recipient) {
-            return;
+        if !is_gone(sender) && !is_gone(recipient) {
+            let edge = self.edges().edge(sender, recipient);
+            self.grant_on(((sender, recipient), edge), term, overrules, issue, not_before);
         }
-        match self.edges().edge(sender, recipient) {
+    }
+
+    fn grant_on(
+        &mut self,
+        ((sender, recipient), edge): ((DeviceIndex, DeviceIndex), Edge),
+        term: Term,
+        overrules: u64,
+        issue: Issue,
+        not_before: Time,
+    ) {
+        match edge {
             Edge::Granted(index) | Edge::Held(index) => self.renew(index, term, issue),
             Edge::Barred(_) => {}
             Edge::Revoked(number) if number != overrules => {}
@@ -313,6 +328,14 @@ impl Directory {
 
     /// Gives an edge that is neither closed nor held to the present phones. If it is suspended, their grant is dormant.
     pub(super) fn pass_on(&mut self, latest: GrantIndex, not_before: Time) {
+        let Grant { sender, recipient, restriction, .. } = self.grants()[latest];
+        let is_leaver = |end| self.leavings().is_leaver(end);
+        if restriction.is_suspended() || !(is_leaver(sender) || is_leaver(recipient)) {
+            self.pass_on_even_to_leaver(latest, not_before);
+        }
+    }
+
+    pub(super) fn pass_on_even_to_leaver(&mut self, latest: GrantIndex, not_before: Time) {
         // It keeps its issuer, or a replacement would hide an edge that a stolen key had granted.
         let Grant { sender, recipient, issue, restriction, .. } = self.grants()[latest];
         let (sender, recipient) = (self.devices().holder(sender), self.devices().holder(recipient));
@@ -321,7 +344,10 @@ impl Directory {
             return;
         }
         if !restriction.is_suspended() {
-            self.grant((sender, recipient), self.grants.term(latest), 0, issue, not_before);
+            if [sender, recipient].iter().all(|end| !self.devices[*end].restriction.is_revoked()) {
+                let edge = ((sender, recipient), edges.edge_as_granted(sender, recipient));
+                self.grant_on(edge, self.grants.term(latest), 0, issue, not_before);
+            }
             if let Edge::Granted(own) = self.edges().edge(sender, recipient) {
                 self.inherit_issues(own, latest);
             }
@@ -388,7 +414,10 @@ impl Directory {
         let grants = self.edges().grants_of(device).map(|index| (index, &self.grants[index]));
         let outdated = grants.filter(|(_, grant)| !self.edges().is_dead(grant) && is_outdated(grant));
         let outdated: Vec<_> = outdated.map(|(index, _)| index).collect();
-        outdated.into_iter().for_each(|grant| self.publish_grant(grant));
+        match self.is_hub(device) {
+            true => self.outdated.extend(outdated.into_iter().map(Item::Grant)),
+            false => outdated.into_iter().for_each(|grant| self.publish_grant(grant)),
+        }
     }
 
     /// Finds or makes the mission that an operator has named.

@@ -80,13 +80,16 @@ impl Outlook {
         }
         let (mut until, mut is_off_roster, mut have_left_together) = (None, false, false);
         // If an operator has closed the edge after a leaving, that leaving is not why it is held.
-        let counts = |leaving: &Leaving| hold.has_run_out || leaving.number >= hold.number;
+        let counts =
+            |leaving: &Leaving| hold.has_run_out || !hold.is_later_than(leaving.number, leaving.since);
         for (tag, leaving) in leavings.of(grant.sender).into_iter().filter(|(_, it)| counts(it)) {
             is_off_roster |= tag == ROSTER;
             let Some(mission) = directory.missions().by_tag(tag) else { continue };
             let Some(own) = self.membership(directory, recipient, mission) else {
                 have_left_together |= self.leavings.contains(&(recipient, mission))
-                    || leavings.number_of(recipient, tag) >= Some(hold.number);
+                    || leavings
+                        .standing(recipient, tag)
+                        .is_some_and(|it| !hold.is_later_than(it.number, it.since));
                 continue;
             };
             let is_suspended = [Footing::Rule(mission), Footing::Membership(recipient, mission)]
@@ -131,8 +134,8 @@ impl Outlook {
         hold: Hold,
     ) -> Option<Time> {
         let is_cause = |mission: &MissionIndex| {
-            let number = directory.leavings().number_of_dropout(sender, directory.missions().tag(*mission));
-            number.is_some_and(|it| hold.has_run_out || it >= hold.number)
+            let told = directory.leavings().revocation_of_dropout(sender, directory.missions().tag(*mission));
+            told.is_some_and(|(number, at)| hold.has_run_out || !hold.is_later_than(number, at))
         };
         let is_led = |&mission: &MissionIndex| {
             let footings = [Footing::Rule(mission), Footing::Membership(lead, mission)];

@@ -3,7 +3,7 @@
 //! `devices`, `grants`, `missions`, `holds`, `dates`, `imports`, `numbers` and `history` each keep their own state. `edges`,
 //! `leavings`, `outlook`, `rules`, `last_reports`, `cuts`, `dropouts` and `difference` only read.
 //! What changes several parts at once is a method of [`Directory`]:
-//! here, or in `issue`, `restrict`, `dossier`, `fills`, `long_lists` and `adopt`.
+//! here, or in `issue`, `restrict`, `dossier`, `fills`, `hubs`, `long_lists` and `adopt`.
 
 mod acts;
 mod adopt;
@@ -24,6 +24,7 @@ mod grants;
 mod halfway;
 mod history;
 mod holds;
+mod hubs;
 mod imports;
 mod issue;
 mod issuers;
@@ -53,7 +54,7 @@ pub(crate) use arrivals::Arrivals;
 pub(crate) use cuts::{Cut, Loss};
 pub(crate) use dates::{Dates, Setback};
 use devices::Devices;
-pub(crate) use difference::{Difference, Rearrangement, RearrangementPart, RulePart};
+pub(crate) use difference::{Difference, Postponed, Rearrangement, RearrangementPart, RulePart};
 pub(crate) use dossier::LOST_MISSION;
 pub(crate) use dropouts::Filling;
 pub(crate) use edges::{Edge, Edges};
@@ -64,6 +65,8 @@ pub(crate) use halfway::Basis;
 use history::History;
 use holds::Holds;
 pub(crate) use holds::{ROSTER, RULE};
+pub(super) use hubs::Work;
+pub(crate) use hubs::{Remainder, Remainders};
 use imports::Imports;
 pub(crate) use issuers::EarlierIssues;
 pub(crate) use joinings::Joinings;
@@ -86,6 +89,7 @@ pub(crate) struct Directory {
     rezonings: Rezonings,
     pub(super) sync_dates: sync_dates::SyncDates,
     pub imports: Imports,
+    pub remainders: Remainders,
     pub(super) joinings: Joinings,
     pub(super) arrivals: Arrivals,
     pub(super) dates: Dates,
@@ -132,6 +136,7 @@ impl Directory {
             missions,
             devices,
             holds: Holds::default(),
+            remainders: Remainders::default(),
             joinings: Joinings::default(),
             arrivals: Arrivals::default(),
             dates: Dates::default(),
@@ -189,7 +194,7 @@ impl Directory {
     }
 
     pub(crate) fn edges(&self) -> Edges<'_> {
-        Edges::new(&self.devices, &self.grants, &self.holds, &self.dates)
+        Edges::new(&self.devices, &self.grants, &self.holds, &self.dates, &self.remainders)
     }
 
     pub(crate) fn leavings(&self) -> Leavings<'_> {

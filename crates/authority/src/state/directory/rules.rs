@@ -215,12 +215,15 @@ impl Outlook {
     ) -> impl Iterator<Item = Permit> {
         let ends = [sender, recipient].map(|end| directory.devices().holder(end));
         let list = |end| self.records(directory, end);
-        // The recipient's list may lack the missions that are filled, or are about to be.
+        // A list may lack the missions that are filled, or are about to be. The sender's has those that she leads.
         let is_long = list(ends[0]).len() > LONG_LIST;
         let (listed, missions) = (list(ends[usize::from(is_long)]), directory.missions());
         let to_be_filled = self.fills.keys().copied();
         let filled = missions.filled().chain(to_be_filled.filter(|it| !missions.is_filled(*it)));
-        let unlisted = filled.filter(move |it| is_long && listed.iter().all(|own| own.mission != *it));
+        let may_count = move |mission| {
+            is_long || self.rule(directory, mission).is_some_and(|it| it.lets_talk(false, true))
+        };
+        let unlisted = filled.filter(move |it| may_count(*it) && listed.iter().all(|own| own.mission != *it));
         listed.iter().map(|it| it.mission).chain(unlisted).filter_map(move |mission| {
             let rule = self.rule(directory, mission)?;
             let to = self.membership(directory, ends[1], mission)?;
@@ -264,9 +267,11 @@ impl Directory {
             needs.is_late |= next <= now;
             (soonest, needs.cost) = (soonest.min(next), needs.cost + 1);
         }
-        // The edges from a filled mission's lead are tended at their far ends.
-        let sent = self.announces_to(device).is_none().then(|| self.edges().grants_from_name(device));
-        for grant in sent.into_iter().flatten().chain(self.edges().grants_to_name(device)) {
+        // Those of a hub with a remainder have their turn after that.
+        let is_settled = |it: &GrantIndex| {
+            !(self.has_remainder(self.grants[*it].sender) || self.has_remainder(self.grants[*it].recipient))
+        };
+        for grant in self.tended_grants(device).into_iter().filter(is_settled) {
             needs.cost += 1;
             match Outlook::PRESENT.shift(self, grant, now) {
                 Some(Shift::Hold | Shift::Limit(_) | Shift::Reopen) => needs.shifts += 1,
@@ -286,13 +291,14 @@ impl Directory {
     pub(super) fn ruled_edges(&self, device: DeviceIndex, now: Time) -> impl Iterator<Item = RuledEdge> {
         let device = self.devices().holder(device);
         let is_live = move |end: DeviceIndex| !self.devices()[end].restriction.is_revoked();
+        let leads_too_many = self.leads_too_many(device);
         let partners = self.memberships(device).filter(|_| is_live(device)).filter_map(|own| {
             let members = self.missions().members(own.mission);
             match self.missions()[own.mission].rule?.talk {
                 Talk::None => None,
                 // Each member's turn makes its own edges, so that no entry makes a whole fleet's.
                 _ if self.missions().is_filled(own.mission) => Some(&members.leads),
-                Talk::Leads | Talk::Announce if !own.leads => Some(&members.leads),
+                Talk::Leads | Talk::Announce if !own.leads || leads_too_many => Some(&members.leads),
                 Talk::Leads | Talk::Announce | Talk::All => Some(&members.all),
             }
         });

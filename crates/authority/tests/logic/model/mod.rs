@@ -108,8 +108,11 @@ fn agree<T: PartialEq + Debug>(found: T, due: T, what: impl FnOnce() -> String) 
 }
 
 /// Adds a line to `story` for each command.
-fn play(mut dice: Dice, seed: u64, story: &mut String) {
-    let mut network = Network::new(seed, dice.is_eventful());
+fn play(dice: Dice, seed: u64, story: &mut String) {
+    play_on(Network::new(seed, dice.is_eventful(), false), dice, story);
+}
+
+fn play_on(mut network: Network, mut dice: Dice, story: &mut String) {
     let (mut histories, mut step) =
         (vec![History { model: Model::new(), mailboxes: Mailboxes::default() }], 1);
     while step <= STEPS {
@@ -174,6 +177,14 @@ fn random_commands_agree_with_the_model_through_overlaps_repeats_and_outages() {
 #[test]
 fn random_commands_agree_with_the_model_on_mail_that_is_held_for_a_doubt() {
     play_seeds(|seed, story| play(Dice::new(seed).with_doubts(), seed, story));
+}
+
+#[test]
+fn random_commands_end_the_same_where_hubs_edges_change_in_parts() {
+    play_seeds(|seed, story| {
+        let dice = if seed % 3 == 0 { Dice::new(seed).with_doubts() } else { Dice::eventful(seed) };
+        play_on(Network::new(seed, dice.is_eventful(), true), dice, story)
+    });
 }
 
 #[test]

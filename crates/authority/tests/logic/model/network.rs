@@ -35,8 +35,11 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub(super) fn new(seed: u64, joins_phones: bool) -> Self {
+    pub(super) fn new(seed: u64, joins_phones: bool, has_hubs: bool) -> Self {
         let mut rig = Rig::without_relays(4);
+        if has_hubs {
+            rig.make_hubs_above(1 + seed as usize / 2 % 6);
+        }
         rig.entropy = Entropy::from_seed(!seed);
         rig.add_relays(1 + seed as usize % 2);
         rig.await_ready();
@@ -455,7 +458,7 @@ pub(super) fn await_relays(rig: &mut Rig) -> Time {
                 && relay.checkpoint().revocation == status.revocation
                 && relay.is_fed()
         };
-        if rig.relays.iter().all(is_current) {
+        if rig.relays.iter().all(is_current) && !rig.authority.has_remainders() {
             return status.time.late;
         }
         assert!(rig.now < deadline, "the relays never caught up: {:?}", status.problems);

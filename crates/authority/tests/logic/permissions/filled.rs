@@ -349,7 +349,8 @@ fn one_rule_lets_every_device_write_to_its_leads_and_to_nobody_else() {
 
 #[test]
 fn the_last_reports_of_one_who_has_dropped_out_can_be_released_while_the_lead_could_have_had_them() {
-    let leavings = [roster(&ROSTER[..3]), regroup("ana", Some("ridge"), None), regroup("ana", Some("everyone"), None)];
+    let leavings =
+        [roster(&ROSTER[..3]), regroup("ana", Some("ridge"), None), regroup("ana", Some("everyone"), None)];
     let endings = [
         Request::SetMissions(rule("everyone", Talk::Announce)),
         regroup("desk", None, Some(("everyone", false))),
@@ -374,7 +375,8 @@ fn a_missions_key_can_replace_and_revoke_its_phones_though_they_write_to_the_des
     let replacement = rig.replacement("ana", false);
     rig.ask_as(key, replacement).unwrap();
     assert!(rig.is_open("ana", "desk"));
-    let (request, selection) = (RequestId([1; 16]), device("ben"));
+    let (request, selection) =
+        (RequestId([1; 16]), Selection { targets: vec![device("ben")], ..Default::default() });
     let revocation = Restrict { request, action: Action::Revoke, selection, ..Default::default() };
     rig.ask_as(key, Request::Restrict(revocation)).unwrap();
 

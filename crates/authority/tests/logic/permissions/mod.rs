@@ -5,6 +5,7 @@ mod doubts;
 mod earlier_phones;
 mod ends;
 mod filled;
+mod hubs;
 mod huge_rule;
 mod jobs;
 mod keys;

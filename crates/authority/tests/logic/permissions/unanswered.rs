@@ -179,13 +179,16 @@ fn an_imports_appointments_go_on_after_another_change_and_their_repeat_undoes_no
     let mut rig = ridge();
     rig.add_devices("dam", &["cy"]);
     let appointment = |name: &str, mission| {
-        let Request::ChangeMembers(change) = regroup(name, None, Some((mission, true))) else { unreachable!() };
+        let Request::ChangeMembers(change) = regroup(name, None, Some((mission, true))) else {
+            unreachable!()
+        };
         Request::ChangeMembers(ChangeMembers { is_from_import: true, ..change })
     };
     ask_once(&mut rig, 1, &appointment("hq", "ridge")).unwrap();
     rig.obey(regroup("hq", None, Some(("ridge", false))));
     ask_once(&mut rig, 1, &appointment("cy", "dam")).unwrap();
     ask_once(&mut rig, 1, &appointment("hq", "ridge")).unwrap();
-    let leads = ["ridge", "dam"].map(|it| ask!(rig, Request::ShowMission { name: it.into() } => Mission).leads);
+    let leads =
+        ["ridge", "dam"].map(|it| ask!(rig, Request::ShowMission { name: it.into() } => Mission).leads);
     assert_eq!(leads, [0, 1]);
 }

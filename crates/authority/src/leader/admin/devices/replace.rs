@@ -14,6 +14,7 @@ use crate::leader::admin::missions::rules;
 use crate::leader::admin::restrict::selection::check_as_shown;
 use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check::{self, Faults};
+use crate::leader::admin::session::remainders::{Concern, await_remainders};
 use crate::leader::signatures::REOPENING_GAP;
 use crate::state::{Change, DeviceIndex, Issue, Verb, measure};
 
@@ -121,30 +122,33 @@ pub(crate) fn one(
         let invite = invite(call, &devices[index])
             .ok_or_else(|| check::refused("another operator has invited its new phone since"))?;
         call.reign.unreported_replacements.insert(revocation);
-        let grants = state
-            .directory
-            .edges()
-            .grants_of(index)
-            .filter(|it| !state.directory.grants()[*it].is_dormant())
-            .count();
-        let suspended = state.directory.edges().held_edges_of(index);
-        // The old phone is being shut out already. A send that follows the answer must reach the new one.
-        let open = call.turn.now + call.wait_for_senders(revocation);
-        let was_cut_off =
-            releases && state.revocations.get(revocation).is_some_and(|it| it.measures().len() == 1);
-        let is_outdated = (shown, retired) == (None, None)
-            && (devices[index].keys.is_some() || devices[index].restriction.is_revoked());
-        let answer = Response::DeviceReplaced(DeviceReplaced {
-            invite,
-            revocation,
-            grants,
-            suspended,
-            was_cut_off,
-            is_outdated,
-        });
-        call.spread([state.directory.devices()[index].partition], grants, move |call| {
-            rules::await_grants(call, vec![index], move |_| {
-                when(move |call| call.has_reached(open), |_| done(answer))
+        await_remainders(call, Verb::DeviceReplace.words(), Concern::of(state, [index]), move |call, _| {
+            let (state, devices) = (call.state(), call.state().directory.devices());
+            let grants = state
+                .directory
+                .edges()
+                .grants_of(index)
+                .filter(|it| !state.directory.grants()[*it].is_dormant())
+                .count();
+            let suspended = state.directory.edges().held_edges_of(index);
+            // The old phone is being shut out already. A send that follows the answer must reach the new one.
+            let open = call.turn.now + call.wait_for_senders(revocation);
+            let was_cut_off =
+                releases && state.revocations.get(revocation).is_some_and(|it| it.measures().len() == 1);
+            let is_outdated = (shown, retired) == (None, None)
+                && (devices[index].keys.is_some() || devices[index].restriction.is_revoked());
+            let answer = Response::DeviceReplaced(DeviceReplaced {
+                invite,
+                revocation,
+                grants,
+                suspended,
+                was_cut_off,
+                is_outdated,
+            });
+            call.spread([state.directory.devices()[index].partition], grants, move |call| {
+                rules::await_grants(call, vec![index], move |_| {
+                    when(move |call| call.has_reached(open), |_| done(answer))
+                })
             })
         })
     })
@@ -195,10 +199,25 @@ pub(crate) fn revoked(call: &mut Call, request: RequestId, names: &[String], rea
     let last = phones.map(|phone| devices[phone].restriction.revoked).max();
     added.members.revocation = last.filter(|number| *number > state.revocations.committed());
     let Some(last_revocation) = left.iter().map(|index| devices[*index].restriction.revoked).max() else {
-        return hand_out_invites(call, names, added);
+        let concern = Concern::of(state, listed);
+        return await_remainders(call, Verb::DeviceReplace.words(), concern, |call, _| {
+            hand_out_invites(call, names, added)
+        });
     };
     let audit = call.line(Verb::DeviceReplace, check::count(left.len(), "device")).because(reason).into();
     Batch { request, issue: call.issue(), left, last_revocation, names, added }.go_on(call, vec![audit])
+}
+
+/// Once the new phones have their grants.
+fn hand_out(call: &mut Call, names: Vec<Arc<str>>, added: DevicesAdded) -> Outcome {
+    let phones =
+        Vec::from_iter(names.iter().filter_map(|name| call.state().directory.devices().by_name(name)));
+    await_remainders(
+        call,
+        Verb::DeviceReplace.words(),
+        Concern::of(call.state(), phones.clone()),
+        |call, _| rules::await_grants(call, phones, |call| hand_out_invites(call, names, added)),
+    )
 }
 
 struct Batch {
@@ -216,12 +235,7 @@ impl Batch {
         let total = self.added.added;
         if self.left.is_empty() {
             let open = call.turn.now + call.wait_for_senders(self.last_revocation);
-            let phones =
-                self.names.iter().filter_map(|name| call.state().directory.devices().by_name(name)).collect();
-            let hand_out = |call: &mut Call| {
-                rules::await_grants(call, phones, |call| hand_out_invites(call, self.names, self.added))
-            };
-            return when(move |call| call.has_reached(open), hand_out);
+            return when(move |call| call.has_reached(open), |call| hand_out(call, self.names, self.added));
         }
         call.send(&Reply::Progress { done: (total - self.left.len()) as u64, total: total as u64 });
         let (issue, invite_expiry) = (self.issue, invite_expiry(call, None)?);

@@ -17,6 +17,7 @@ use super::restrict::selection::{Selected, Subject};
 use super::session::call::Call;
 use super::session::check;
 use super::session::job::Job;
+use super::session::remainders::Concern;
 use crate::proto::Proto;
 use crate::state::released::zones;
 use crate::state::{
@@ -173,7 +174,7 @@ fn count_parts(state: &State, request: RequestId) -> usize {
     (0..).take_while(|part| state.revocations.number_of(ids_of_part(request, *part)[1]).is_some()).count()
 }
 
-fn verb(action: Action) -> Verb {
+pub(super) fn verb(action: Action) -> Verb {
     match action {
         Action::Revoke => Verb::Revoke,
         Action::Suspend => Verb::Suspend,
@@ -188,6 +189,10 @@ impl Job for Restricting {
 
     fn left(&self) -> usize {
         self.edges.len() + self.missions.left()
+    }
+
+    fn remainders(&self) -> Option<Concern> {
+        self.selection.issued_by.as_ref().map(|_| Concern::Any)
     }
 
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {

@@ -355,34 +355,42 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
             call.keep_out(devices.iter().filter_map(|device| Some((*device, left?))));
             // Those have cards in partitions of their own.
             let has_grounds = regroupings.iter().any(|it| !it.carried.is_empty());
-            log(call, regroupings, (action, &reason), move |call, revocation| {
-                call.give_way();
-                let foreseen = std::mem::take(&mut summary.edges);
-                let directory = &call.state().directory;
-                let partitions: Vec<_> = match has_grounds {
-                    true => (0..directory.partitions()).collect(),
-                    false => devices.iter().map(|it| directory.devices()[*it].partition).collect(),
-                };
-                let devices = Vec::from_iter(devices);
-                rearrange::count_kept(call, devices.clone(), move |call, kept| {
-                    let answer = move |edges: EdgesChanged| {
-                        let round = MembersChanged { edges: edges.with_kept(kept), revocation, ..summary };
-                        done(Response::MembersChanged(ahead.complete(round)))
+            Parts::new(regroupings, action, &reason).naming(call.state(), &devices).log(
+                call,
+                move |call, revocation| {
+                    call.give_way();
+                    let foreseen = std::mem::take(&mut summary.edges);
+                    let directory = &call.state().directory;
+                    let partitions: Vec<_> = match has_grounds {
+                        true => (0..directory.partitions()).collect(),
+                        false => devices.iter().map(|it| directory.devices()[*it].partition).collect(),
                     };
-                    let rows = foreseen.ended;
-                    let finish = |call: &mut Call| match forecast.count {
-                        Some(count) => count.finish(call, move |_, edges| answer(edges)),
-                        None => answer(foreseen),
-                    };
-                    // A leaving grants nothing, and must not wait while a job keeps its devices from being tended.
-                    rules::await_grants(call, if is_leaving { Vec::new() } else { devices }, move |call| {
-                        match revocation {
-                            Some(_) if is_leaving => call.spread_if_there_is_room(partitions, rows, finish),
-                            _ => call.spread(partitions, rows, finish),
-                        }
+                    let devices = Vec::from_iter(devices);
+                    rearrange::count_kept(call, devices.clone(), move |call, kept| {
+                        let answer = move |edges: EdgesChanged| {
+                            let round =
+                                MembersChanged { edges: edges.with_kept(kept), revocation, ..summary };
+                            done(Response::MembersChanged(ahead.complete(round)))
+                        };
+                        let rows = foreseen.ended;
+                        let finish = |call: &mut Call| match forecast.count {
+                            Some(count) => count.finish(call, move |_, edges| answer(edges)),
+                            None => answer(foreseen),
+                        };
+                        // A leaving grants nothing, and must not wait while a job keeps its devices from being tended.
+                        rules::await_grants(
+                            call,
+                            if is_leaving { Vec::new() } else { devices },
+                            move |call| match revocation {
+                                Some(_) if is_leaving => {
+                                    call.spread_if_there_is_room(partitions, rows, finish)
+                                }
+                                _ => call.spread(partitions, rows, finish),
+                            },
+                        )
                     })
-                })
-            })
+                },
+            )
         },
     )
 }

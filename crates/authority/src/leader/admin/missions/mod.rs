@@ -24,8 +24,9 @@ use super::roster::newcomers::{NewMissions, claim_missions};
 use super::session::call::{Call, Outcome, done};
 use super::session::check;
 use super::session::job::Job;
+use super::session::remainders::{Concern, await_remainders};
 use crate::leader::lanes::Lane;
-use crate::state::{Footing, MissionIndex, Rearrangement, Rule, State};
+use crate::state::{Footing, MissionIndex, Rearrangement, Rule, State, Verb};
 use rearrange::{Counting, Forecast};
 use rule_parts::{RuleParts, SettingRules};
 
@@ -124,17 +125,21 @@ fn set_rules(call: &mut Call, set: SetMissions, lane: Lane) -> Outcome {
             let (change, missions) = plan(call, &set)?;
             let grants =
                 change.fill.is_some() || change.rules.iter().any(|(_, rule)| rule.talk != Talk::None);
-            let devices =
-                if grants { Vec::from_iter(change.devices(&call.state().directory)) } else { Vec::new() };
+            let members = change.devices(&call.state().directory);
+            let concern = Concern::of(call.state(), members.iter().copied());
+            let devices = if grants { Vec::from_iter(members) } else { Vec::new() };
             if call.is_answered() && are_in_force(call.state(), &change) {
-                let revocation = call.state().revocations.pending_rearrangement();
-                let answer = MissionsSet { missions, edges: Default::default(), revocation };
-                return rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)));
+                return await_remainders(call, Verb::MissionSet.words(), concern, |call, _| {
+                    let revocation = call.state().revocations.pending_rearrangement();
+                    let answer = MissionsSet { missions, edges: Default::default(), revocation };
+                    rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))
+                });
             }
             let foreseen = || MissionsSet { missions: Vec::new(), edges: edges.clone(), revocation: None };
             call.tell_plan(|| Response::MissionsSet(foreseen()));
             let _claim = claim_missions(call, change.rules.iter().map(|(name, _)| name))?;
-            let job = SettingRules { parts: RuleParts::new(call, change), reason: set.reason, _claim };
+            let job =
+                SettingRules { parts: RuleParts::new(call, change), reason: set.reason, concern, _claim };
             job.log(call, move |call, _, logged| {
                 let answer = MissionsSet { missions, edges, revocation: logged.awaited(call.state()) };
                 rules::await_grants(call, devices, |_| done(Response::MissionsSet(answer)))

@@ -20,6 +20,7 @@ use crate::leader::admin::roster::newcomers::claim_missions;
 use crate::leader::admin::session::call::{Call, Outcome, in_steps};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::{Job, Logged};
+use crate::leader::admin::session::remainders::Concern;
 use crate::state::{Change, DeviceIndex, Outlook, Part, ROSTER, Rearrangement, State, Verb};
 
 /// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
@@ -34,6 +35,7 @@ pub(crate) struct Parts {
     gives_nothing: bool,
     /// Only if there are several parts.
     whole: Option<Whole>,
+    concern: Concern,
 }
 
 struct Whole {
@@ -53,7 +55,13 @@ impl Parts {
             takes_away_first: false,
             gives_nothing: false,
             whole: None,
+            concern: Concern::Any,
         }
+    }
+
+    /// For a request that names its devices, so that no other hub's parts hold it up.
+    pub(crate) fn naming(self, state: &State, devices: &BTreeSet<DeviceIndex>) -> Self {
+        Self { concern: Concern::of(state, devices.iter().copied()), ..self }
     }
 
     pub(crate) fn of_roster(regroupings: Vec<Regrouping>, action: Verb, reason: &str) -> Self {
@@ -131,6 +139,10 @@ impl Job for Parts {
 
     fn left(&self) -> usize {
         self.left.len()
+    }
+
+    fn remainders(&self) -> Option<Concern> {
+        Some(self.concern.clone())
     }
 
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {

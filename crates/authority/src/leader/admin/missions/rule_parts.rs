@@ -15,6 +15,7 @@ use super::rearrange;
 use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::job::Job;
+use crate::leader::admin::session::remainders::Concern;
 use crate::leader::lanes::Lane;
 use crate::state::{
     Change, DeviceIndex, Filling, Footing, Issue, Move, Part, Rearrangement, Rule, State, Verb,
@@ -119,6 +120,7 @@ impl RuleParts {
 pub(crate) struct SettingRules {
     pub parts: RuleParts,
     pub reason: String,
+    pub concern: Concern,
     pub _claim: Arc<Looks>,
 }
 
@@ -131,6 +133,10 @@ impl Job for SettingRules {
 
     fn left(&self) -> usize {
         self.parts.left()
+    }
+
+    fn remainders(&self) -> Option<Concern> {
+        Some(self.concern.clone())
     }
 
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error> {

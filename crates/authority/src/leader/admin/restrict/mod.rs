@@ -11,7 +11,7 @@ use postern_wire::pb::MeasureKind;
 use postern_wire::{Hash, RequestId, pb};
 
 use super::issued_by::edges::TouchedEdges;
-use super::issued_by::{Restricting, Touched, earlier_parts};
+use super::issued_by::{Restricting, Touched, earlier_parts, verb};
 use super::missions::movers::Movers;
 use super::missions::rules;
 use super::roster::open_end;
@@ -19,6 +19,7 @@ use super::session::call::{Call, Outcome, done, when};
 use super::session::check;
 use super::session::custodians::count_waiting;
 use super::session::job::Job;
+use super::session::remainders::{Concern, await_remainders};
 use crate::state::{Batch, Doubt, GrantIndex, Rows, State, Suspects, measure};
 use revocations::{describe, describe_request};
 use selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
@@ -193,7 +194,12 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
         summary.is_outdated = !holds
             || !touched.missions_are_as_wanted(state)
             || of_key.already + of_key.still_closed < of_key.edges;
-        return answer(call, request, summary);
+        return match restrict.selection.issued_by {
+            Some(_) => await_remainders(call, verb(action).words(), Concern::Any, move |call, _| {
+                answer(call, request, summary)
+            }),
+            None => answer(call, request, summary),
+        };
     }
 
     let has_acts = !(undone.is_empty() && touched.doubts.is_empty() && summary.only_suspended.is_empty());

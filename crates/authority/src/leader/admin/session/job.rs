@@ -8,6 +8,7 @@ use std::sync::Arc;
 use postern_admin::{Error, Reply};
 
 use super::call::{Call, Outcome, Step, repeat};
+use super::remainders::{Concern, await_remainders};
 use crate::leader::lanes::{Lane, Standing};
 use crate::state::{Change, State};
 
@@ -22,6 +23,10 @@ pub(crate) trait Job: Send + Sized + 'static {
     fn left(&self) -> usize;
     fn is_ready(&self, _: &mut Call) -> bool {
         true
+    }
+    /// `None` if it can leave none.
+    fn remainders(&self) -> Option<Concern> {
+        None
     }
     /// It must allow for what has overtaken the job.
     fn next_part(&mut self, call: &mut Call) -> Result<Vec<Change>, Error>;
@@ -102,6 +107,15 @@ impl<J: Job, F: FnOnce(&mut Call, J, Logged) -> Outcome + Send + 'static> Runnin
         })
     }
 
+    fn finish(self, call: &mut Call) -> Outcome {
+        let Self { job, mut logged, then, .. } = self;
+        let Some(concern) = job.remainders() else { return then(call, job, logged) };
+        await_remainders(call, job.action(), concern, move |call, last| {
+            logged.last = logged.last.or(last);
+            then(call, job, logged)
+        })
+    }
+
     fn log_part(mut self, call: &mut Call) -> Outcome {
         let (left, changes) = (self.job.left(), self.job.next_part(call)?);
         if self.job.left() > 0 {
@@ -116,7 +130,7 @@ impl<J: Job, F: FnOnce(&mut Call, J, Logged) -> Outcome + Send + 'static> Runnin
             let own = request.and_then(|it| call.state().revocations.number_of(it));
             self.logged = Logged { last: own.or(self.logged.last), ends_with_own: own.is_some() };
             if self.job.left() == 0 {
-                return (self.then)(call, self.job, self.logged);
+                return self.finish(call);
             }
             if J::LANE_OF_A_PART.is_some() {
                 call.leave_lane()

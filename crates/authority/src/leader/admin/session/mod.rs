@@ -12,5 +12,6 @@ pub(super) mod job;
 pub(super) mod losses;
 pub(super) mod pages;
 pub(super) mod queue;
+pub(super) mod remainders;
 pub(super) mod room;
 pub(super) mod scope;

@@ -37,8 +37,11 @@ struct Network {
 }
 
 impl Network {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_hubs: bool) -> Self {
         let mut rig = Rig::without_relays(2);
+        if has_hubs {
+            rig.make_hubs_above(1 + seed as usize % 6);
+        }
         rig.entropy = Entropy::from_seed(!seed);
         rig.add_relays(1);
         rig.await_ready();
@@ -149,7 +152,11 @@ fn play(seed: u64, story: &mut String) {
 }
 
 fn play_with(draw: fn(&mut Entropy) -> (Name, Command), seed: u64, story: &mut String) {
-    let (mut network, mut members, mut orders) = (Network::new(seed), Members::new(), Orders::default());
+    play_on(Network::new(seed, false), draw, seed, story);
+}
+
+fn play_on(mut network: Network, draw: fn(&mut Entropy) -> (Name, Command), seed: u64, story: &mut String) {
+    let (mut members, mut orders) = (Members::new(), Orders::default());
     let (mut dice, mut promises) = (Entropy::from_seed(seed), Promises::default());
     let opening = Command::opening().into_iter().map(|it| (FIRST, it));
     for (operator, command) in opening.chain((0..STEPS).map(|_| draw(&mut dice))) {
@@ -177,6 +184,11 @@ fn no_command_leaves_a_filled_missions_orders_to_a_former_member() {
 #[test]
 fn members_write_to_a_filled_missions_leads_exactly_while_its_rule_says_so() {
     play_seeds(|seed, story| play_with(Command::draw_with_reports, seed, story));
+}
+
+#[test]
+fn a_filled_missions_edges_end_the_same_where_those_of_hubs_change_in_parts() {
+    play_seeds(|seed, story| play_on(Network::new(seed, true), Command::draw_with_reports, seed, story));
 }
 
 #[test]

@@ -1,0 +1,169 @@
+//! A change to a hub's edges is done in parts, and whatever comes between two of them stands.
+
+use postern_wire::LinkId;
+use postern_wire::pb::MeasureKind;
+
+use super::huge_rule::count;
+use super::jobs::finish;
+use super::*;
+use crate::requests::device;
+
+const PHONES: usize = 60;
+const EDGES_AN_ENTRY: usize = 16;
+
+fn phones() -> Vec<String> {
+    (0..PHONES).map(|at| format!("d{at}")).collect()
+}
+
+/// `desk` leads `everyone`, to and from all the phones.
+fn star() -> Rig {
+    let mut rig = Rig::without_relays(64);
+    rig.make_hubs_above(EDGES_AN_ENTRY);
+    rig.add_relays(1);
+    rig.await_ready();
+    rig.add_devices("ridge", &phones());
+    rig.add_devices("staff", &["desk"]);
+    rig.set(SetMissions { members: Some(Fill::All), ..rule("everyone", Talk::Leads) });
+    rig.obey(leading());
+    rig
+}
+
+fn leading() -> Request {
+    regroup("desk", None, Some(("everyone", true)))
+}
+
+fn leaving() -> Request {
+    regroup("desk", Some("everyone"), None)
+}
+
+/// Returns once the first entry is applied.
+fn begin(rig: &mut Rig, request: Request) -> LinkId {
+    let link = rig.send(rig.operator, request);
+    let deadline = rig.now + seconds(10);
+    while !rig.authority.has_remainders() {
+        assert!(rig.now < deadline, "it is not done in parts");
+        rig.step();
+    }
+    link
+}
+
+/// From and to the desk's present phone.
+fn open_edges(rig: &mut Rig) -> usize {
+    let (relay, desk) = (
+        rig.relays[0].clone(),
+        ask!(rig, Request::preview_replacement("desk".into(), false) => Device).device.id,
+    );
+    let (gate, all) = (
+        relay.gate(),
+        relay.grants.iter().filter(|it| it.1.1.not_after > 0).map(|(id, (_, grant))| terms(*id, grant)),
+    );
+    all.filter(|it| [it.sender, it.recipient].contains(&desk) && gate.admit(it).is_ok()).count()
+}
+
+#[test]
+fn no_revocation_names_more_edges_than_an_entry_may_and_a_theft_passes_them() {
+    let narrowing = Request::SetMissions(rule("everyone", Talk::None));
+    for ending in [leaving(), regroup("desk", None, Some(("everyone", false))), narrowing] {
+        let mut rig = star();
+        assert_eq!(open_edges(&mut rig), 2 * PHONES);
+        let link = begin(&mut rig, ending);
+        let theft = rig.revoke(device("d7"));
+        rig.await_commit(theft);
+        assert!(rig.authority.has_remainders(), "the theft waited for all the edges");
+        finish(&mut rig, link);
+        assert_eq!((open_edges(&mut rig), count(&rig, MeasureKind::HoldGrant)), (0, 2 * PHONES));
+        let numbers = 1..=rig.status().revocation as usize;
+        let largest = numbers
+            .flat_map(|it| rig.relays[0].revocation(it).measures)
+            .map(|it| it.subjects.len() / 16)
+            .max();
+        assert!(largest <= Some(EDGES_AN_ENTRY));
+    }
+}
+
+#[test]
+fn a_leaving_and_its_repeat_are_answered_only_once_every_edge_is_closed() {
+    for loses_leader in [false, true] {
+        let mut rig = star();
+        let mut link = begin(&mut rig, leaving());
+        if loses_leader {
+            rig.elect();
+            link = rig.send(rig.operator, leaving());
+        }
+        let Some(Step::Finished(Ok(_))) = rig.answer(link, seconds(60)) else { panic!("no answer") };
+        let metrics = rig.authority.metrics(rig.now);
+        assert_eq!(
+            (metrics.revocation_committed, count(&rig, MeasureKind::HoldGrant)),
+            (metrics.revocation, 2 * PHONES)
+        );
+    }
+}
+
+#[test]
+fn the_next_leader_finishes_without_a_repeat_whatever_part_it_finds() {
+    for steps in [0, 7, 40] {
+        let mut rig = star();
+        let replacement = rig.replacement("desk", false);
+        for (request, open) in [(leaving(), 0), (leading(), 2 * PHONES), (replacement, 2 * PHONES)] {
+            begin(&mut rig, request);
+            (0..steps).for_each(|_| rig.step());
+            rig.elect();
+            rig.await_ready();
+            rig.run(seconds(15));
+            assert_eq!(
+                (open_edges(&mut rig), rig.authority.has_remainders()),
+                (open, false),
+                "after {steps}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_later_of_two_changes_that_overlap_decides_every_edge() {
+    let mut rig = star();
+    let replacement = rig.replacement("desk", false);
+    begin(&mut rig, replacement);
+    rig.obey(leaving());
+    assert_eq!(open_edges(&mut rig), 0);
+    begin(&mut rig, leading());
+    rig.obey(leaving());
+    assert_eq!(open_edges(&mut rig), 0);
+    begin(&mut rig, leading());
+    rig.obey(regroup("d0", Some("ridge"), None));
+    rig.run(seconds(5));
+    assert_eq!(open_edges(&mut rig), 2 * PHONES - 2);
+}
+
+#[test]
+fn an_edge_that_is_yet_to_be_passed_on_can_be_revoked_suspended_and_renewed() {
+    let mut rig = star();
+    rig.grant(&[("d3", "desk")]);
+    let replacement = rig.replacement("desk", false);
+    let link = begin(&mut rig, replacement);
+    for (action, from) in [(Action::Revoke, "d0"), (Action::Suspend, "d1")] {
+        let (request, edge) = (RequestId(rig.entropy.bytes()), crate::requests::edge(from, "desk"));
+        let selection = Selection { targets: vec![edge], ..Default::default() };
+        rig.send(
+            rig.operator,
+            Request::Restrict(Restrict { request, action, selection, ..Default::default() }),
+        );
+    }
+    let renewed = ask!(rig, Request::AddGrants(rows_for(&[("d3", "desk")], 200 * DAY_MS)) => GrantsAdded);
+    assert_eq!((renewed.renewed, renewed.granted), (1, 0));
+    let Some(Step::Finished(Ok(Response::DeviceReplaced(done)))) = rig.answer(link, seconds(60)) else {
+        panic!("no answer")
+    };
+    assert_eq!((done.grants, done.suspended, open_edges(&mut rig)), (2 * PHONES - 2, 1, 2 * PHONES - 2));
+    rig.set(rule("everyone", Talk::None));
+    assert!(open_edges(&mut rig) == 1 && rig.is_open("d3", "desk"), "the explicit term has passed on too");
+}
+
+#[test]
+fn a_hub_that_has_left_has_last_reports_on_the_edges_of_every_part() {
+    let mut rig = star();
+    let reports = ["d0", "d59"].map(|to| rig.mail("desk", to));
+    rig.obey(leaving());
+    rig.release("desk");
+    assert_eq!(reports.map(|it| rig.hands_over(it)), [true; 2]);
+}
