@@ -336,7 +336,9 @@ impl Client {
                 continue;
             };
             let is_too_late_to_tell = Instant::now() + SILENCE > call.deadline;
-            match self.attempt(link, call) {
+            let outcome = self.attempt(link, call);
+            call.keeping.lose_leader();
+            match outcome {
                 Ok(Err(error)) if error.kind == ErrorKind::Unavailable => {
                     (call.trouble, reason) = (error.message.clone(), Some(error.message));
                     call.given_up_at = call.given_up_at.max(call.stage);
@@ -387,9 +389,7 @@ impl Client {
                         continue;
                     }
                 }
-                if call.stage <= Some(Stage::Uploading) && call.newest_plan.is_none() {
-                    call.keeping.begin_if_due(&self.profile, &call.frames);
-                }
+                call.keeping.begin_if_due(&self.profile, &call.frames);
                 if Instant::now() < call.deadline {
                     self.leader = self.find_leader(Some(&link.contact), call);
                     if self.leader.is_none() {
@@ -402,6 +402,9 @@ impl Client {
                 )));
             };
             let step = exchange.take(&frame)?;
+            if !matches!(step, Step::Part(Response::HeldUp(_))) {
+                call.keeping.hear_leader();
+            }
             let stage =
                 if let Step::Progress { done, .. } = step { Stage::Working(done) } else { Stage::Answering };
             match step {

@@ -12,6 +12,8 @@ use crate::{Profile, authority_time, new_request_id};
 
 /// An ordinary election is over by then, and leaves no hold behind.
 const KEEP_AFTER: Duration = Duration::from_secs(2);
+/// A leader that is at work on a request says so at least every five seconds.
+const KEEP_AFTER_LAST_WORD: Duration = Duration::from_secs(7);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// For one keeper to connect, to read the request and to save it.
 const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(20);
@@ -56,6 +58,8 @@ pub(crate) struct Keeping {
     /// See [`crate::Client::do_once`].
     once: Option<RequestId>,
     due: Instant,
+    /// Of the leader that has the request at present.
+    last_word_at: Option<Instant>,
     round: Option<Round>,
 }
 
@@ -90,13 +94,29 @@ impl Keeping {
     ) -> Self {
         let intent = intent.or(request.may_take_away().then_some(Intent::KeepsNothing));
         let subject = if request.cuts_off() { Some(Subject::Own) } else { intent.map(Subject::Intended) };
-        Self { subject, once, due: Instant::now() + KEEP_AFTER.min(time_left / 2), round: None }
+        Self {
+            subject,
+            once,
+            due: Instant::now() + KEEP_AFTER.min(time_left / 2),
+            last_word_at: None,
+            round: None,
+        }
     }
 
     /// `None` if it has begun, or there is nothing to keep.
     pub(crate) fn due(&self) -> Option<Instant> {
         let has_subject = matches!(self.subject, Some(Subject::Own | Subject::Intended(Intent::CutsOff(_))));
-        (has_subject && self.round.is_none()).then_some(self.due)
+        let due = self.last_word_at.map_or(self.due, |at| at + KEEP_AFTER_LAST_WORD);
+        (has_subject && self.round.is_none()).then_some(due)
+    }
+
+    /// A kept request holds mail, so none is kept while its leader is merely slow.
+    pub(crate) fn hear_leader(&mut self) {
+        self.last_word_at = Some(Instant::now());
+    }
+
+    pub(crate) fn lose_leader(&mut self) {
+        self.last_word_at = None;
     }
 
     /// Call it while no leader is at work on the request.

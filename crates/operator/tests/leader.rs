@@ -220,3 +220,24 @@ fn a_replaced_node_is_believed_once_the_root_key_has_vouched_for_it_on_a_later_c
     assert!(!is_believed(1, 3, 1), "the node has signed it itself");
     assert!(!is_believed(0, 3, 5), "it is for other nodes");
 }
+
+/// permit-1360
+#[test]
+fn a_restriction_is_kept_only_once_a_leader_that_was_at_work_on_it_has_missed_its_next_word() {
+    let (heard, frames) = std::sync::mpsc::channel();
+    let replies = move |earlier| {
+        heard.send(std::time::Instant::now()).ok();
+        match earlier {
+            0 => vec![Reply::Done(Response::Done)],
+            1 => vec![Reply::Progress { done: 0, total: 1 }],
+            _ => Vec::new(),
+        }
+    };
+    let leader = node_with_replies(1, 0, replies);
+    let targets = vec![postern_admin::Target::Device { name: "ana".into(), line: 0 }];
+    let (action, selection) = (Action::Revoke, Selection { targets, ..Default::default() });
+    let request = Request::Restrict(Restrict { action, selection, ..Default::default() });
+    std::thread::spawn(|| answer_to(request, vec![leader], TIMEOUT));
+    let [_probe, asked, kept] = [(); 3].map(|()| frames.recv_timeout(TIMEOUT).unwrap());
+    assert!(kept - asked > Duration::from_secs(5), "it was kept after {:?}", kept - asked);
+}

@@ -165,6 +165,12 @@ impl Feeds {
         in_reach.map(|feed| feed.followed).min().unwrap_or(u64::MAX)
     }
 
+    /// Grows for as long as any relay gets nearer to that directory number. Only one that reads is sent more.
+    pub(super) fn sum_sent(&self, number: u64) -> u128 {
+        let followers = self.links.values().filter_map(|feed| feed.follower.as_ref());
+        followers.map(|it| u128::from(it.sent_through().min(number))).sum()
+    }
+
     pub(super) fn followed_by_most(&self, state: &State) -> u64 {
         let followed: BTreeMap<_, _> = self.links.values().map(|feed| (feed.relay, feed.followed)).collect();
         state.roster.majority_reached(|relay| followed.get(&relay).copied().unwrap_or(0))

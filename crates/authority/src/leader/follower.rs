@@ -59,6 +59,10 @@ impl Follower {
         self.cursors.binary_search_by_key(&partition, |it| it.partition).is_ok()
     }
 
+    pub(super) fn sent_through(&self) -> u64 {
+        self.cursors.first().map_or(0, |it| it.after)
+    }
+
     pub(super) fn is_current(&self, state: &State) -> bool {
         self.announced == Some(state.directory.number())
     }

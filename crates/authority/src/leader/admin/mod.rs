@@ -19,6 +19,7 @@ mod status;
 mod upkeep;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use postern_admin::{Error, ErrorKind, NodeRequest, Reply, Request, Response, Role};
@@ -33,7 +34,7 @@ use crate::state::{Change, OperatorIndex, State};
 use audit::refusals::{Refusal, Refusals};
 use held_up::Weighing;
 use session::attempt::Attempt;
-use session::call::{BACKLOG_MAX, Call, Outcome, SoFar, Step, Task, authorize};
+use session::call::{BACKLOG_MAX, Call, Outcome, Reassurance, SoFar, Step, Task, authorize};
 use session::dispatch::{RowsAhead, dispatch};
 use session::queue::Queue;
 
@@ -62,6 +63,8 @@ struct Session {
     /// The request under way in the audit trail's words, unless it only looks.
     deed: Option<String>,
     refusal: Option<Refusal>,
+    /// For as long as it is read or planned step after step.
+    busy: Reassurance,
 }
 
 enum Phase {
@@ -130,7 +133,7 @@ impl Sessions {
                 continue;
             }
             session.vet(turn, reign);
-            session.work(turn, reign, link);
+            session.work_and_reassure(turn, reign, link);
             if !matches!(session.phase, Phase::Working(..)) && session.so_far.lane.take().is_some() {
                 turn.wake_at(turn.now);
             }
@@ -163,6 +166,7 @@ impl Session {
             once: None,
             deed: None,
             refusal: None,
+            busy: Reassurance::default(),
         }
     }
 
@@ -192,6 +196,20 @@ impl Session {
     /// A caller that reads no answers gets no more.
     fn can_start(&self, turn: &Turn, link: LinkId) -> bool {
         !self.frames.is_empty() && turn.net.backlog(link) <= BACKLOG_MAX
+    }
+
+    /// An operator who hears nothing for two seconds takes the leader for lost, and has a restriction kept. That holds
+    /// mail, and all mail if the request is a long one. So a leader that is only busy with it says so.
+    fn work_and_reassure(&mut self, turn: &mut Turn, reign: &mut Reign, link: LinkId) {
+        let due_for_others = std::mem::replace(&mut turn.due, turn.now + Duration::from_secs(3600));
+        self.work(turn, reign, link);
+        let is_busy = match self.phase {
+            Phase::Idle => self.can_start(turn, link),
+            Phase::Working(..) => turn.due <= turn.now && !self.so_far.is_proven,
+            _ => false,
+        };
+        turn.wake_at(due_for_others);
+        if is_busy { self.busy.give(turn, link) } else { self.busy = Reassurance::default() }
     }
 
     /// Takes one step.

@@ -234,3 +234,37 @@ fn a_hold_lasts_until_the_last_part_of_a_repeat_also_through_an_election() {
         assert!(is_closed(&mut rig) && !rig.has_problem("mail_held"), "{way}");
     }
 }
+
+/// permit-1360
+#[test]
+fn a_leader_that_takes_long_to_plan_says_so_before_its_operator_would_have_the_request_kept() {
+    let mut rig = huge_mission();
+    let link = rig.send(rig.operator, Request::SetMissions(rule("huge", Talk::None)));
+    // Each step of the forecast then takes a third of a second, and the log keeps up.
+    for _ in 0..5 {
+        rig.now = rig.now + std::time::Duration::from_millis(330);
+        rig.step();
+    }
+    let frames = rig.wires.frames.remove(&link).unwrap_or_default();
+    let first = frames.front().map(|it| Exchange::default().take(it).unwrap());
+    assert!(matches!(first, Some(Step::Progress { done: 0, total: 1 })), "{first:?}");
+}
+
+/// permit-1360
+#[test]
+fn a_roster_is_not_called_pending_while_relays_are_still_taking_its_cards() {
+    let (mut rig, names) = (ridge(), Vec::from_iter((0..40_000).map(|at| format!("d{at}"))));
+    let known = ["hq", "ana", "ben"].into_iter();
+    let rows = Vec::from_iter(known.chain(names.iter().map(|it| &**it)).map(|it| (it, "ridge", false)));
+    let link = rig.send(rig.operator, roster(&rows));
+    let began = rig.now;
+    // Each relay reads what has come once in two seconds.
+    let answer = (0..100).find_map(|_| {
+        rig.relays.iter_mut().for_each(|it| it.is_feed_slow = false);
+        rig.step();
+        rig.relays.iter_mut().for_each(|it| it.is_feed_slow = true);
+        rig.answer(link, seconds(2))
+    });
+    assert!(rig.now - began > seconds(6), "the relays were too quick to show anything");
+    assert!(matches!(answer, Some(Step::Finished(Ok(_)))), "{answer:?}");
+}

@@ -360,7 +360,8 @@ impl<'t> Call<'_, 't> {
         }
     }
 
-    /// Goes on with `then` once relays have saved what `is_saved` asks for. After `patience` it is `pending`.
+    /// Goes on with `then` once relays have saved what `is_saved` asks for. After `patience` it is `pending`, unless
+    /// they are still getting on with the cards and grants so far: an operator who hears *pending* has her request kept.
     pub(crate) fn await_relays(
         &mut self,
         patience: Duration,
@@ -369,11 +370,20 @@ impl<'t> Call<'_, 't> {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         self.leave_lane();
-        let (deadline, mut report_at) = (self.turn.now + patience, self.turn.now + PROGRESS_INTERVAL);
-        let mut then = Some(then);
+        let (mut deadline, mut report_at) = (self.turn.now + patience, self.turn.now + PROGRESS_INTERVAL);
+        let (mut then, number) = (Some(then), self.state().directory.number());
+        let mut sent = self.reign.relays().feeds.sum_sent(number);
+        let mut is_late = move |call: &mut Call| {
+            let (sum, soon) =
+                (call.reign.relays().feeds.sum_sent(number), call.turn.now + FOLLOW_WAIT + SAVE_WAIT);
+            if sum > sent {
+                (sent, deadline) = (sum, deadline.max(soon));
+            }
+            call.has_reached(deadline)
+        };
         repeat(move |call| match then.take_if(|_| is_saved(call)) {
             Some(then) => then(call),
-            None if call.has_reached(deadline) => {
+            None if is_late(call) => {
                 let is_braked = call.reign.is_braked(call.state());
                 Err(Error::new(ErrorKind::Unavailable, if is_braked { AWAITS_BRAKE } else { pending }))
             }
