@@ -214,6 +214,10 @@ pub(crate) struct Difference {
     /// As in the [`Filling`].
     reopening: BTreeSet<GrantIndex>,
     pub reopened: BTreeSet<GrantIndex>,
+    /// How many of those reopen only so that a renewal can reach their lapsed grants.
+    reopened_but_lapsed: usize,
+    /// Those of them that a sync of grants has withdrawn, and that a rule now reopens.
+    pub overruled: BTreeSet<GrantIndex>,
     /// Open edges of the devices that will be held when a mission or an explicit grant runs out.
     pub ending_later: BTreeSet<GrantIndex>,
     /// Grants and their new ends: those edges', and any that reopens or is released for longer than is permitted.
@@ -278,6 +282,8 @@ impl Difference {
             closing,
             reopening: change.filling.reopening.clone(),
             reopened: BTreeSet::new(),
+            reopened_but_lapsed: 0,
+            overruled: BTreeSet::new(),
             ending_later: BTreeSet::new(),
             limited: BTreeMap::new(),
             kept: BTreeSet::new(),
@@ -510,7 +516,7 @@ impl Difference {
             };
         let reopened = in_force(&self.reopened);
         let held = &in_force(&self.held) | &(&self.unreleased - &reopened);
-        let withdrawn = in_force(&self.overruled(directory));
+        let withdrawn = in_force(&self.overruled);
         let edges = [
             pb::Measure { has_run_out: self.is_only_review, ..of_grants(MeasureKind::HoldGrant, held) },
             of_grants(MeasureKind::ReopenGrant, &reopened - &withdrawn),
@@ -547,14 +553,9 @@ impl Difference {
         all.filter(|it| !it.subjects.is_empty()).collect()
     }
 
-    /// Without those that reopen only so that a renewal can reach their lapsed grants.
-    pub(crate) fn count_reopened(&self, directory: &Directory) -> usize {
-        self.reopened.iter().filter(|edge| self.now < self.outlook.permitted_until(directory, **edge)).count()
-    }
-
-    /// The edges that a sync of grants has withdrawn, and that a rule now reopens.
-    pub(crate) fn overruled(&self, directory: &Directory) -> BTreeSet<GrantIndex> {
-        self.reopened.iter().copied().filter(|edge| self.outlook.is_withdrawn(directory, *edge)).collect()
+    /// Without those whose grants have lapsed.
+    pub(crate) fn count_reopened(&self) -> usize {
+        self.reopened.len() - self.reopened_but_lapsed
     }
 
     fn look_at(&mut self, directory: &Directory, index: GrantIndex) {
@@ -570,8 +571,10 @@ impl Difference {
             Some(Shift::Hold) => _ = self.held.insert(index),
             Some(Shift::Reopen) if self.closing.contains(&index) => {}
             Some(Shift::Reopen) => {
-                self.reopened.insert(index);
-                self.limit(directory, index, self.outlook.permitted_until(directory, index));
+                let end = self.outlook.permitted_until(directory, index);
+                self.reopened_but_lapsed += usize::from(self.reopened.insert(index) && end <= self.now);
+                self.overruled.extend(self.outlook.is_withdrawn(directory, index).then_some(index));
+                self.limit(directory, index, end);
             }
             Some(Shift::Limit(end) | Shift::HoldAt(end)) => {
                 self.ending_later.insert(index);

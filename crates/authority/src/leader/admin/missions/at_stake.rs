@@ -7,7 +7,7 @@ use postern_admin::{EdgesChanged, Reply};
 
 use crate::leader::admin::session::call::{Call, Outcome, Step, repeat};
 use crate::leader::admin::session::custodians::{Mail, Question, most_on, waiting_on};
-use crate::state::{Difference, GrantIndex, Move, Part, State};
+use crate::state::{DeviceIndex, Difference, GrantIndex, MissionIndex, Move, Part, State};
 
 /// Some milliseconds for the leader, and for a relay.
 const EDGES_A_QUESTION: usize = 16_384;
@@ -20,6 +20,46 @@ pub(crate) struct Carriers {
     pub to_dropouts: BTreeSet<GrantIndex>,
     moves_seen: usize,
     dropouts_seen: usize,
+    /// The last whose moves were taken.
+    mover: Mover,
+}
+
+#[derive(Default)]
+struct Mover {
+    device: DeviceIndex,
+    /// The missions that it leaves, and all that it is then out of.
+    left: BTreeSet<MissionIndex>,
+    former: BTreeSet<MissionIndex>,
+    /// Those that are yet to be looked at. It may have a whole fleet's.
+    grants: Vec<GrantIndex>,
+}
+
+impl Mover {
+    fn of(state: &State, moves: &[Move]) -> Self {
+        let (directory, device, missions) = (&state.directory, moves[0].device, state.directory.missions());
+        let named = |is_left| {
+            let moves = moves.iter().filter(move |it| (it.part == Part::Outsider) == is_left);
+            BTreeSet::from_iter(moves.filter_map(|it| missions.by_name(&it.mission)))
+        };
+        let (left, joined) = (named(true), named(false));
+        let former = directory.leavings().former_missions(device).filter_map(|tag| missions.by_tag(tag));
+        let former =
+            BTreeSet::from_iter(former.filter(|it| !joined.contains(it)).chain(left.iter().copied()));
+        let grants = directory.edges().grants_of(device).take_while(|_| !former.is_empty()).collect();
+        Self { device, left, former, grants }
+    }
+
+    fn may_carry(&self, state: &State, difference: &Difference, grant: GrantIndex) -> bool {
+        let directory = &state.directory;
+        let is_open = directory.edges().is_open(grant) && !difference.held.contains(&grant);
+        let gone = match difference.reopened.contains(&grant) {
+            true => &self.former,
+            false if is_open && !self.left.is_empty() => &self.left,
+            false => return false,
+        };
+        let recipient = directory.grants()[grant].recipient;
+        recipient == self.device || gone.iter().any(|it| directory.part(recipient, *it) != Part::Outsider)
+    }
 }
 
 impl Carriers {
@@ -32,32 +72,18 @@ impl Carriers {
         edges_max: usize,
     ) -> bool {
         let (directory, mut cost) = (&state.directory, 0);
-        let mut devices = moves[self.moves_seen..].chunk_by(|one, other| one.device == other.device);
-        while cost < edges_max
-            && let Some(own) = devices.next()
-        {
-            (self.moves_seen, cost) = (self.moves_seen + own.len(), cost + own.len());
-            let (device, missions) = (own[0].device, directory.missions());
-            let named = |is_left| {
-                let moves = own.iter().filter(move |it| (it.part == Part::Outsider) == is_left);
-                BTreeSet::from_iter(moves.filter_map(|it| missions.by_name(&it.mission)))
-            };
-            let (left, joined) = (named(true), named(false));
-            let former = directory.leavings().former_missions(device).filter_map(|tag| missions.by_tag(tag));
-            let former =
-                BTreeSet::from_iter(former.filter(|it| !joined.contains(it)).chain(left.iter().copied()));
-            let may_carry = |grant: &GrantIndex| {
-                let is_open = directory.edges().is_open(*grant) && !difference.held.contains(grant);
-                let gone = match difference.reopened.contains(grant) {
-                    true => &former,
-                    false if is_open && !left.is_empty() => &left,
-                    false => return false,
-                };
-                let recipient = directory.grants()[*grant].recipient;
-                recipient == device || gone.iter().any(|it| directory.part(recipient, *it) != Part::Outsider)
-            };
-            let grants = directory.edges().grants_of(device).take_while(|_| !former.is_empty());
-            self.edges.extend(grants.inspect(|_| cost += 1).filter(may_carry));
+        while cost < edges_max {
+            if let Some(grant) = self.mover.grants.pop() {
+                self.edges.extend(self.mover.may_carry(state, difference, grant).then_some(grant));
+                cost += 1;
+            } else if let Some(own) =
+                moves[self.moves_seen..].chunk_by(|one, other| one.device == other.device).next()
+            {
+                (self.moves_seen, cost) = (self.moves_seen + own.len(), cost + own.len());
+                self.mover = Mover::of(state, own);
+            } else {
+                break;
+            }
         }
         let mut dropped = difference.dropped().skip(self.dropouts_seen);
         while cost < edges_max
@@ -69,7 +95,7 @@ impl Carriers {
                 |it: &GrantIndex| directory.edges().is_open(*it) && !difference.held.contains(it);
             self.to_dropouts.extend(directory.announcements_to(device).filter(stays_open));
         }
-        self.moves_seen == moves.len() && dropped.next().is_none()
+        self.moves_seen == moves.len() && self.mover.grants.is_empty() && dropped.next().is_none()
     }
 }
 

@@ -77,7 +77,7 @@ pub(crate) fn forecast(
             return Ok(Step::Wait);
         };
         check_subject_count(difference.count_subjects() + change.moves.len())?;
-        Scope::of(call).check_overruled(&difference.overruled(directory))?;
+        Scope::of(call).check_overruled(&difference.overruled)?;
         check_list_undoes_nothing(call, &change.moves, difference.reopened.iter().copied())?;
         if let Some(losses) = &mut call.so_far.losses {
             // An edge that stays open counts too if it may carry the orders of a mission that one end leaves.
@@ -101,7 +101,7 @@ pub(crate) fn forecast(
         let edges = EdgesChanged {
             ended: difference.held.len(),
             ending_later: difference.ending_later.len(),
-            reopened: difference.count_reopened(directory),
+            reopened: difference.count_reopened(),
             kept: difference.kept.len(),
             left_open: carriers.edges.len(),
             holds_untagged,
