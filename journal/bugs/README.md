@@ -194,8 +194,8 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1041 | closed | [Phones waited for a relay that died while another was refilling its disk](custody-1041-death-during-a-refill.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1042 | closed | [A second death within a minute of the first stopped accepts for 11 s](custody-1042-second-death-stopped-accepts.md) | [test_phones_wait_though_running_relays_have_their_mail](../../regressions/tests/relays/test_phones_wait_though_running_relays_have_their_mail.py) |
 | custody-1060 | closed | [a relay that is cut from the authority goes stale, though its peers reach both](custody-1060-relay-cut-from-the-authority.md) | [test_relay_cut_from_the_authority_goes_through_a_peer](../../regressions/tests/relays/test_relay_cut_from_the_authority_goes_through_a_peer.py) |
-| custody-1220 | **open** | [a slow relay never serves a phone that returns slowly (open)](custody-1220-a-slowly-returning-phone-is-never-served.md) |  |
-| custody-1221 | **open** | [a drain loses its place when its phone's other link is sent on (open)](custody-1221-a-drain-loses-its-place.md) |  |
+| custody-1220 | closed | [a slow relay never served a phone that returned slowly](custody-1220-a-slowly-returning-phone-is-never-served.md) | `a_phone_that_can_reach_no_other_custodian_is_served_however_slowly_it_dials` |
+| custody-1221 | closed | [a drain lost its place when its phone's other link was sent on](custody-1221-a-drain-loses-its-place.md) | `a_drain_keeps_its_place_when_its_phones_other_link_is_sent_on` |
 | custody-1230 | closed | [the spread first placement puts the incident's faults on common mailboxes](custody-1230-spread-placement-forces-waits.md) |  |
 | custody-1231 | closed | [a resting heir was asked for old receipts, and held up wake calls](custody-1231-resting-heir-is-relied-on.md) | `heirs::a_sender_that_asks_an_heir_hears_of_earlier_deliveries`, `heirs::nobody_waits_for_an_heir_to_wake_a_phone` |
 | custody-1340 | closed | [five needless waits that one seed of each course had hidden](custody-1340-waits-that-one-seed-hid.md) | `incident::no_course_of_faults_that_forces_no_wait_costs_a_phone_over_a_moment` |

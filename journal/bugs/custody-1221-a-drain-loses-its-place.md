@@ -1,7 +1,9 @@
-# custody-1221: a drain loses its place when its phone's other link is sent on (open)
+# custody-1221: a drain lost its place when its phone's other link was sent on
 
-**Found by** reading [the quickest custodian](../quickest-custodian.md). It has not been reproduced.
+**Found by** reading [the quickest custodian](../quickest-custodian.md).
 
-**Cause.** Sending any link of a phone on ends the phone's ticket, and ticks no longer wake a session that believes itself in line.
+**Cause.** Sending any link of a phone on ended the phone's ticket, and ticks do not wake a session that believes itself in line.
 
-**Open.** Only the link that collects should end the ticket.
+**Fix.** A link that is sent on ends like any other, and the phone keeps its ticket. So a phone that has to come back has its place too.
+
+**Test.** `a_drain_keeps_its_place_when_its_phones_other_link_is_sent_on`.

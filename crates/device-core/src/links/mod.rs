@@ -173,6 +173,9 @@ impl Links {
                     // Or the next custodian would have to send it again.
                     self.take_backlog(parts, true)?;
                 }
+                if reason == Reason::Busy && (is_serving || self.serving.is_none()) {
+                    self.search.router.take_referral(PublicKey::parse(&dismissal.quicker).ok());
+                }
                 self.dismissal =
                     if is_serving || self.serving.is_none() { Some(reason) } else { self.dismissal };
                 self.end(parts, id, if reason == Reason::Starting { Fault::NotUp } else { Fault::Failed });
@@ -330,6 +333,7 @@ impl Links {
             self.silences += u32::from(rival_is_silent);
             self.end(parts, rival, Fault::Unhelpful);
         }
+        self.search.router.take_referral(None);
         self.serving = self.search.finish(id);
         if let Some(link) = &mut self.serving {
             (link.serving, link.submitter.is_serving, link.follows_unproven) = (true, true, follows_unproven);

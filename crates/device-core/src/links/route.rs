@@ -95,6 +95,8 @@ pub(super) struct Router {
     penalties: BTreeMap<String, Penalty>,
     /// Addresses at which the last dial for a custodian connected, and its handshake failed.
     refusing: BTreeSet<String>,
+    /// The custodian that a busy one has named. It goes first until a link serves.
+    referral: Option<PublicKey>,
     /// The custodians that go last, in that order. `None` until it is read from the store.
     spent_in_vain_at: Option<Vec<PublicKey>>,
 }
@@ -127,6 +129,7 @@ impl Router {
         let mut custodians = nearest_custodians(directory, tx.me.id);
         custodians
             .sort_by_key(|relay| self.spent_in_vain_at.iter().flatten().position(|key| *key == relay.key));
+        custodians.sort_by_key(|relay| !self.is_referred_to(Some(relay.key)));
         let addresses = tx.me.addresses.iter().chain(directory.authority_addresses());
         let mut fallbacks: Vec<_> = (self.hints.iter().cloned())
             .chain(directory.relays().iter().map(|relay| Target::fallback(&relay.address, Some(relay.key))))
@@ -221,6 +224,14 @@ impl Router {
     /// The relay at that address has answered under the key that the device remembers.
     pub(super) fn confirm(&mut self, address: &str) {
         self.refusing.remove(address);
+    }
+
+    pub(super) fn take_referral(&mut self, custodian: Option<PublicKey>) {
+        self.referral = custodian;
+    }
+
+    pub(super) fn is_referred_to(&self, key: Option<PublicKey>) -> bool {
+        key.is_some() && key == self.referral
     }
 
     pub(super) fn take_hints(&mut self, contacts: &[pb::Contact]) {

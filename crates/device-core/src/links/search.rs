@@ -25,6 +25,8 @@ use crate::uplink::PATIENCE_MAX;
 
 /// What a dial gets on top of its usual time, before it has rivals.
 const HEAD_START: Duration = Duration::from_millis(50);
+/// The same for a custodian that a busy one has named. It is in another zone, and may never have been dialled.
+const REFERRAL_HEAD_START: Duration = Duration::from_millis(250);
 /// No link takes longer for a connect, unless it has lost a packet.
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 const FALLBACK_GAP: Duration = Duration::from_millis(500);
@@ -367,8 +369,10 @@ impl Search {
     fn lead(&self, parts: &Parts, dial: &Dial, next: &Target) -> Option<Duration> {
         let strikes = self.router.strikes(&dial.target.address);
         let usual = parts.directory.usual_handshake(dial.target.key).min(CONNECT_TIME_MAX);
+        let head_start =
+            if self.router.is_referred_to(dial.target.key) { REFERRAL_HEAD_START } else { HEAD_START };
         match (dial.target.is_custodian, next.is_custodian) {
-            (_, true) => (dial.target.is_home && strikes == 0).then_some(HEAD_START + usual),
+            (_, true) => (dial.target.is_home && strikes == 0).then_some(head_start + usual),
             (true, false) => (strikes < MAY_BE_GONE_STRIKES).then_some(CONNECT_TIME_MAX),
             (false, false) => Some(FALLBACK_GAP + usual),
         }

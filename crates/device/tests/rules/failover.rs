@@ -190,6 +190,30 @@ fn no_hello_is_spent_on_a_connect_that_may_have_died_long_ago() {
 }
 
 #[test]
+fn the_custodian_that_a_busy_one_names_is_dialled_alone_at_first_and_only_this_once() {
+    for named in ["south", "west"] {
+        let (authority, _, mut bob, _) = pair();
+        bob.connect(&authority, Mode::Collect);
+        bob.wires.unreachable = ZONES.into();
+        let (dials, quicker) = (bob.wires.dialled.len(), relay_key(named).to_bytes());
+        bob.hear(Down::Dismissal(pb::Dismissal {
+            reason: Reason::Busy.into(),
+            quicker,
+            ..Default::default()
+        }));
+        bob.wait(millis(200));
+        assert_eq!(bob.wires.dialled[dials..], [named]);
+        bob.wait(millis(200));
+        assert_eq!(bob.wires.dialled[dials..].len(), ZONES.len());
+
+        bob.wires.unreachable.clear();
+        bob.set_mode(Mode::Offline);
+        bob.set_mode(Mode::Collect);
+        assert_eq!(bob.open_addresses(), ["north"]);
+    }
+}
+
+#[test]
 fn a_connect_that_waited_for_its_relay_does_not_slow_the_search() {
     let (_, _, mut bob, _) = pair();
     bob.wires.unreachable = [&ZONES[..], &["authority"]].concat();
@@ -428,6 +452,7 @@ fn a_join_whose_reply_was_lost_repeats_the_same_keys() {
         reason: Reason::InviteRefused.into(),
         card: None,
         detail: "used".into(),
+        ..Default::default()
     }));
     assert_eq!(alice.events(), [Event::JoinRefused { detail: "used".into() }]);
 }

@@ -226,7 +226,7 @@ fn a_parcel_ahead_of_the_directory_keeps_the_device_from_being_caught_up() {
 fn only_a_signed_card_says_revoked() {
     let (mut authority, alice, mut bob, _) = pair();
     let dismissal = |card| {
-        Down::Dismissal(pb::Dismissal { reason: Reason::SenderRevoked.into(), card, detail: String::new() })
+        Down::Dismissal(pb::Dismissal { reason: Reason::SenderRevoked.into(), card, ..Default::default() })
     };
     let revoke = |card: &mut pb::DeviceCard| card.set_standing(pb::Standing::Revoked);
     let others = authority.change_card(alice.device.id(), revoke);
@@ -256,7 +256,7 @@ fn a_revocation_counts_although_a_restored_authority_has_numbered_it_lower() {
     bob.answer(Down::Dismissal(pb::Dismissal {
         reason: Reason::SenderRevoked.into(),
         card,
-        detail: String::new(),
+        ..Default::default()
     }));
     assert!(bob.device.is_revoked());
 }

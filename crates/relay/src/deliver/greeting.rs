@@ -283,7 +283,7 @@ impl Delivering<'_> {
             self.dismiss(
                 net,
                 link,
-                pb::Dismissal { reason: Reason::SenderRevoked.into(), card, detail: String::new() },
+                pb::Dismissal { reason: Reason::SenderRevoked.into(), card, ..Default::default() },
             );
         }
     }
@@ -303,7 +303,7 @@ impl Delivering<'_> {
         self.dismiss(net, link, pb::Dismissal { reason: reason.into(), ..Default::default() });
     }
 
-    fn dismiss(&mut self, net: &mut Sockets, link: LinkId, dismissal: pb::Dismissal) {
+    pub(super) fn dismiss(&mut self, net: &mut Sockets, link: LinkId, dismissal: pb::Dismissal) {
         self.fence.close(net, link, ToDevice::Dismissal(dismissal), self.effects);
         self.sessions.remove(link);
     }
@@ -352,7 +352,7 @@ impl Delivering<'_> {
             self.dismiss(
                 net,
                 link,
-                pb::Dismissal { reason: enrolled.refused, card: None, detail: enrolled.detail },
+                pb::Dismissal { reason: enrolled.refused, detail: enrolled.detail, ..Default::default() },
             );
         }
     }

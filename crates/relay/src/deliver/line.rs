@@ -24,9 +24,20 @@ const RECORDS_A_TURN: u32 = 512;
 const BYTES_A_RECORD: usize = 2 << 10;
 /// Senders that never pause must not stop all drains.
 const TURNS_PASSED_MAX: u32 = 7;
-/// The line's pace is that of about so much of the time in which it was not empty.
-const PACE_MEMORY: Duration = Duration::from_secs(4);
-const PACE_KNOWN_AFTER: Duration = Duration::from_millis(100);
+/// The line's pace is that of about half as much of the past as it looks ahead, within these bounds. So a short line soon
+/// notices that other work has filled the thread, and a long one takes no moment's hurry for the rule.
+const PACE_MEMORY_MIN: Duration = Duration::from_millis(400);
+const PACE_MEMORY_MAX: Duration = Duration::from_secs(8);
+/// Until more is known, a turn's share is taken to need this long.
+const USUAL_TURN: Duration = Duration::from_millis(5);
+/// One long pause says nothing of the pace.
+pub(super) const STEP_MAX: Duration = Duration::from_millis(150);
+
+/// A drain is called for each of its first few windows, and then needs a turn to pack that window and one to write it.
+const CALLS_A_DRAIN: u32 = 4;
+const TURNS_A_WINDOW: u32 = 2;
+/// The means of turns are those of about so many samples.
+const SAMPLES_A_MEAN: u32 = 8;
 
 struct Ticket {
     rank: BootTime,
@@ -45,12 +56,15 @@ pub(super) struct Line {
     /// Of this turn's share.
     records_left: u32,
     turns_passed: u32,
-    /// The records that drains have asked for, since the boot.
-    called: u64,
-    /// When the last turn began, and that count then, if anyone was waiting.
-    last_turn: Option<(BootTime, u64)>,
-    /// So many records have lately taken so long.
-    pace: (u64, Duration),
+    /// The turns that pass between two that call drains, and the length of one.
+    mean_turns_passed: f64,
+    mean_turn: Duration,
+    last_step: Duration,
+    turn_began: BootTime,
+    /// Whether anyone was waiting then.
+    was_waited_in: bool,
+    /// Drains have lately asked for so many records, in so much time during which some were waiting.
+    pace: (f64, Duration),
 }
 
 impl Line {
@@ -63,34 +77,62 @@ impl Line {
     }
 
     pub(super) fn begin_turn(&mut self, now: BootTime, has_other_work: bool) {
-        let this_turn = (!self.is_empty()).then_some((now, self.called));
-        if let Some((at, called)) = std::mem::replace(&mut self.last_turn, this_turn) {
-            let (records, time) = (self.pace.0 + self.called - called, self.pace.1 + (now - at));
-            self.pace = if time > PACE_MEMORY { (records / 2, time / 2) } else { (records, time) };
-        }
+        let step = now - std::mem::replace(&mut self.turn_began, now);
+        self.last_step = step.min(STEP_MAX);
+        let waited = if self.was_waited_in { self.last_step } else { Duration::ZERO };
+        let memory = (self.time_for(self.records_waiting) / 2).clamp(PACE_MEMORY_MIN, PACE_MEMORY_MAX);
+        let kept = memory.div_duration_f64(memory + step);
+        self.pace = (self.pace.0 * kept, (self.pace.1 + waited).mul_f64(kept));
+        self.was_waited_in = !self.is_empty();
         let passes = has_other_work && self.turns_passed < TURNS_PASSED_MAX;
+        if !passes {
+            self.mean_turns_passed +=
+                (f64::from(self.turns_passed) - self.mean_turns_passed) / f64::from(SAMPLES_A_MEAN);
+        }
         (self.records_left, self.turns_passed) =
             if passes { (0, self.turns_passed + 1) } else { (RECORDS_A_TURN, 0) };
     }
 
-    pub(super) fn time_for(&self, records: u64) -> Duration {
-        let (called, time) = self.pace;
-        if time < PACE_KNOWN_AFTER {
-            Duration::ZERO
-        } else {
-            time.mul_f64(records as f64 / called.max(1) as f64)
-        }
+    /// What each record in line adds to the wait of those behind it.
+    pub(super) fn record_time(&self) -> Duration {
+        (self.pace.1 + USUAL_TURN).div_f64(self.pace.0 + f64::from(RECORDS_A_TURN))
     }
 
-    /// Until all that wait have had their turn.
-    pub(super) fn expected_wait(&self) -> Duration {
-        self.time_for(self.records_waiting)
+    /// Once a tick, so that long turns weigh as much as they last. The step from one turn to the next may include a rest,
+    /// and the frames' `delay` a queue of many turns.
+    pub(super) fn note_turn(&mut self, delay: Duration) {
+        self.mean_turn = (self.mean_turn * (SAMPLES_A_MEAN - 1) + self.last_step.min(delay)) / SAMPLES_A_MEAN;
     }
 
-    /// From the back, with their records.
-    pub(super) fn last_ones(&self) -> impl Iterator<Item = (LinkId, u32)> {
-        let waiting = self.waiting.iter().rev();
-        waiting.filter_map(|((_, device), records)| Some((self.tickets.get(device)?.link?, *records)))
+    /// At least so long passes between two turns that leave no frame unread.
+    pub(super) fn time_between_calls(&self) -> Duration {
+        self.mean_turn.mul_f64(1.0 + self.mean_turns_passed)
+    }
+
+    /// Until a drain ends that has so many `records` ahead of it, its own included.
+    fn time_for(&self, records: u64) -> Duration {
+        CALLS_A_DRAIN * (self.time_between_calls() + TURNS_A_WINDOW * self.mean_turn)
+            + self.record_time().mul_f64(records as f64)
+    }
+
+    /// For a mailbox of so many `bundles` that joins now.
+    pub(super) fn expected_wait(&self, bundles: u64) -> Duration {
+        self.time_for(self.records_waiting + u64::from(Self::records_of(bundles)))
+    }
+
+    /// What a mailbox asks for before it is done or goes to the back.
+    pub(super) fn records_of(bundles: u64) -> u32 {
+        bundles.min(RECORDS_A_TICKET.into()) as u32
+    }
+
+    /// From the back: each one's link, its records, and the time until it will have had its turn.
+    pub(super) fn waits(&self) -> impl Iterator<Item = (LinkId, u32, Duration)> {
+        let mut through = self.records_waiting;
+        self.waiting.iter().rev().filter_map(move |((_, device), &records)| {
+            let wait = self.time_for(through);
+            through -= u64::from(records);
+            Some((self.tickets.get(device)?.link?, records, wait))
+        })
     }
 
     fn step_out(&mut self, rank: BootTime, device: DeviceId) {
@@ -112,7 +154,7 @@ impl Line {
         });
         ticket.link = Some(link);
         let asked_for = RECORDS_A_TICKET - ticket.records_left;
-        let records = (bundles.unwrap_or(0).min(RECORDS_A_TICKET.into()) as u32).saturating_sub(asked_for);
+        let records = Self::records_of(bundles.unwrap_or(0)).saturating_sub(asked_for);
         self.records_waiting += u64::from(records);
         self.records_waiting -= u64::from(self.waiting.insert((ticket.rank, device), records).unwrap_or(0));
     }
@@ -127,7 +169,7 @@ impl Line {
 
     pub(super) fn charge(&mut self, device: DeviceId, records: u32, bytes: usize) {
         if records > 0 {
-            self.called += u64::from(records);
+            self.pace.0 += f64::from(if self.was_waited_in { records } else { 0 });
             self.records_left = self.records_left.saturating_sub(records + (bytes / BYTES_A_RECORD) as u32);
         }
         if let Some(ticket) = self.tickets.get_mut(&device) {

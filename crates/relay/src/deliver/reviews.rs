@@ -101,7 +101,7 @@ impl Delivering<'_> {
             || is_closed
             || !self.sessions.reviews.troubled.is_empty()
             || self.sessions.is_behind(now)
-            || !self.sessions.sending_on.lasting_wait(now).is_zero();
+            || self.sessions.sending_on.is_slow();
         let Reviews { due, left, .. } = &mut self.sessions.reviews;
         left.extend(due.iter().filter(|(_, at)| concerns_all || **at <= now).map(|(link, _)| *link));
         self.sessions.cutoffs.forget_old(now);

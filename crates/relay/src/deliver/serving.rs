@@ -8,7 +8,6 @@ use postern_wire::{BootTime, DeviceId, LinkId, Reading};
 use super::stream::Stream;
 use super::{Delivering, Sessions};
 use crate::fence::Sockets;
-use crate::links::Waits;
 use crate::work;
 
 /// What it costs to serve a session that has next to nothing to do.
@@ -97,11 +96,10 @@ impl Delivering<'_> {
         }
         self.send_papers(net, link).then_some(())?;
         self.send_reminders(net, link).then_some(())?;
-        self.release(net, link, is_called);
-        // Before its mailbox is compared, which would be in vain.
-        if self.sessions.all.get(&link)?.stream.as_ref().is_some_and(Stream::has_yet_to_drain) {
-            self.shorten_line(net);
+        if self.send_on_backlog(net, link) {
+            return None;
         }
+        self.release(net, link, is_called);
         self.judge(net, link);
         self.tell_of_files(net, link);
         if std::mem::take(&mut self.sessions.all.get_mut(&link)?.stream.as_mut()?.is_cut_short) {
@@ -114,9 +112,7 @@ impl Delivering<'_> {
         self.sessions.end_rests(net, self.view.now);
         let delay = net.delay(self.view.now);
         self.sessions.overload.measure(self.view.now, delay);
-        let waits =
-            Waits { live: delay.max(self.peers.own_lateness()), line: self.sessions.line.expected_wait() };
-        self.sessions.sending_on.tick(self.view.now, waits);
+        self.sessions.measure_waits(self.view.now, delay, self.peers.own_lateness());
         self.shorten_line(net);
         self.follow_time(net);
         self.review_some(net);

@@ -42,6 +42,8 @@ const WINDOW_BYTES_FIRST: usize = 64 << 10;
 const WINDOW_BYTES_MAX: usize = 256 << 10;
 /// A link that takes a whole window within this time, the relay's own turns aside, gets a larger one.
 const QUICK_DRAIN: Duration = Duration::from_millis(20);
+/// A window is read, packed, written and found to be gone in different turns.
+const OWN_TURNS: u32 = 4;
 const BLOCKED_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A mailbox within both of these is read ahead of every drain.
 const SHORT_MAILBOX_BUNDLES: u64 = 32;
@@ -118,7 +120,7 @@ pub(super) struct Stream {
     has_hurried: bool,
     /// It could take more, but has not been called.
     is_in_line: bool,
-    has_written: bool,
+    written_at: Option<BootTime>,
     /// Since when it has written nothing because of the disk.
     pub(super) waiting_since: Option<BootTime>,
     blocked: Vec<GrantId>,
@@ -281,7 +283,7 @@ impl Stream {
             is_cut_short: false,
             has_hurried: false,
             is_in_line: false,
-            has_written: false,
+            written_at: None,
             waiting_since: None,
             blocked: Vec::new(),
             behind: Vec::new(),
@@ -334,9 +336,14 @@ impl Stream {
         self.is_in_line && self.reading.is_empty()
     }
 
-    /// Whether it waits for a backlog of which it has read nothing, and no receipt can be on its way.
-    pub(super) fn has_yet_to_drain(&self) -> bool {
-        self.only_waits_in_line() && !self.unplanned.is_empty() && !self.has_written
+    /// The bundles of a long mailbox that has neither been read nor stood in line.
+    pub(super) fn new_backlog(&self) -> Option<u64> {
+        (!self.is_in_line && !self.unplanned.is_empty() && self.written_at.is_none()).then_some(self.bundles)
+    }
+
+    /// Whether it stands in line for mail, and has been handed none since that time.
+    pub(super) fn has_stood_since(&self, time: BootTime) -> bool {
+        self.only_waits_in_line() && self.rotation.has_mail() && self.written_at.is_none_or(|at| at <= time)
     }
 
     pub(super) fn waits_for_disk(&self) -> bool {
@@ -476,7 +483,8 @@ impl Stream {
         if let Some(filled_at) = self.filled_at.take_if(|_| context.net.backlog(context.link) == 0) {
             // A crowded relay may itself hold a window's last frames for that long.
             let quick = if context.net.is_crowded() { 2 * QUICK_DRAIN } else { QUICK_DRAIN };
-            let is_quick = context.view.now - filled_at < quick + 2 * context.net.delay(context.view.now);
+            let is_quick =
+                context.view.now - filled_at < quick + OWN_TURNS * context.net.delay(context.view.now);
             self.window = if is_quick { (self.window * 2).min(WINDOW_BYTES_MAX) } else { WINDOW_BYTES_MIN };
         }
         // An edge that is blocked takes none of the window.
@@ -486,7 +494,8 @@ impl Stream {
                 && let Some((piece, records)) = self.reading.pop()
             {
                 self.write(context, &piece, records);
-                (self.waiting_since, self.may_be_ahead, self.has_written) = (None, true, true);
+                (self.waiting_since, self.may_be_ahead) = (None, true);
+                self.written_at = Some(context.view.now);
             }
             if self.rotation.is_empty() {
                 self.look_behind();

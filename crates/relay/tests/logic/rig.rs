@@ -31,6 +31,8 @@ struct Links {
     heard_at: Option<BootTime>,
     delay: Duration,
     is_backed_up: bool,
+    /// The steps without a turn that follow each with one.
+    steps_skipped: u64,
     longest_frame: usize,
     /// For a distant device's link, the bytes written in each of the last steps, which are still on this host.
     in_flight: BTreeMap<LinkId, VecDeque<usize>>,
@@ -518,6 +520,12 @@ impl Rig {
         self.members[relay].links.delay = delay;
     }
 
+    /// Its turns take so many steps, though it still takes frames at once.
+    pub(crate) fn set_turn(&mut self, relay: usize, steps: u32) {
+        self.members[relay].links.steps_skipped = u64::from(steps - 1);
+        self.set_delay(relay, steps * STEP);
+    }
+
     pub(crate) fn set_backed_up(&mut self, relay: usize, is_backed_up: bool) {
         self.members[relay].links.is_backed_up = is_backed_up;
     }
@@ -570,7 +578,11 @@ impl Rig {
             for (from, link, frame) in take(&mut self.on_the_way) {
                 self.carry_frame(from, link, frame);
             }
-            (0..self.members.len()).for_each(|relay| self.turn_alone(relay));
+            for relay in 0..self.members.len() {
+                if self.steps.is_multiple_of(self.members[relay].links.steps_skipped + 1) {
+                    self.turn_alone(relay);
+                }
+            }
             (0..self.members.len()).for_each(|relay| self.carry(relay));
             if self.steps.is_multiple_of(STEPS_PER_CHECKPOINT) {
                 self.checkpoint();

@@ -25,13 +25,23 @@ const SLOW_FOR: Duration = Duration::from_secs(5);
 pub(crate) struct Waits {
     /// Any frame.
     pub(crate) live: Duration,
-    /// A long mailbox, on top of that.
+    /// A long mailbox.
     pub(crate) line: Duration,
+    /// What each further record in line adds to that.
+    pub(crate) record: Duration,
 }
 
 impl From<Waits> for pb::Waits {
-    fn from(Waits { live, line }: Waits) -> Self {
-        Self { live_ms: live.as_millis() as u32, line_ms: line.as_millis() as u32 }
+    fn from(Waits { live, line, record }: Waits) -> Self {
+        let record_ns = record.as_nanos().try_into().unwrap_or(u32::MAX);
+        Self { live_ms: live.as_millis() as u32, line_ms: line.as_millis() as u32, record_ns }
+    }
+}
+
+impl From<pb::Waits> for Waits {
+    fn from(pb::Waits { live_ms, line_ms, record_ns }: pb::Waits) -> Self {
+        let ms = |ms: u32| Duration::from_millis(ms.into());
+        Self { live: ms(live_ms), line: ms(line_ms), record: Duration::from_nanos(record_ns.into()) }
     }
 }
 
@@ -51,10 +61,8 @@ impl Timing {
     pub(super) fn take_pong(&mut self, now: BootTime, took: Duration, pong: &pb::Pong) {
         let known = self.quickest.map_or(took, |(known, at)| known + (now - at) / DISTANCE_INERTIA);
         self.quickest = Some((took.min(known).min(CLOGGED_FROM), now));
-        let ms = |ms: u32| Duration::from_millis(ms.into());
-        let waits = pong.waits.map(|it| Waits { live: ms(it.live_ms), line: ms(it.line_ms) });
-        self.told = waits.or(pong.has_slack.then(Waits::default));
-        self.own_lateness = ms(pong.asker_late_ms);
+        self.told = pong.waits.map(Waits::from).or(pong.has_slack.then(Waits::default));
+        self.own_lateness = Duration::from_millis(pong.asker_late_ms.into());
     }
 
     fn beyond_distance(&self, took: Duration) -> Duration {
@@ -94,6 +102,12 @@ impl Peers {
     pub(crate) fn waits(&self, relay: RelayId, now: BootTime) -> Option<Waits> {
         let link = self.outbound(relay).filter(|link| !link.is_blank && !link.is_refusing)?;
         link.timing.told.filter(|_| self.is_healthy(relay, now))
+    }
+
+    /// Of all co-custodians.
+    pub(crate) fn shortest_line(&self, now: BootTime) -> Option<Duration> {
+        let co_custodians = self.all.iter().filter(|(_, peer)| peer.is_co_custodian);
+        co_custodians.filter_map(|(relay, _)| Some(self.waits(*relay, now)?.line)).min()
     }
 
     pub(crate) fn is_slow(&self, relay: RelayId, now: BootTime) -> bool {
