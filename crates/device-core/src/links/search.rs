@@ -365,6 +365,11 @@ impl Search {
         }
     }
 
+    /// A relay that has given a mailbox up refuses its device's call, and may keep it waiting among strangers for seconds.
+    fn may_have_moved(&self) -> bool {
+        self.links().any(|link| link.way == Way::Detour && link.uplink.connect < SLOW_CONNECT)
+    }
+
     /// How long a connect has before `next` is dialled beside it.
     fn lead(&self, parts: &Parts, dial: &Dial, next: &Target) -> Option<Duration> {
         let strikes = self.router.strikes(&dial.target.address);
@@ -373,8 +378,9 @@ impl Search {
             if self.router.is_referred_to(dial.target.key) { REFERRAL_HEAD_START } else { HEAD_START };
         match (dial.target.is_custodian, next.is_custodian) {
             (_, true) => (dial.target.is_home && strikes == 0).then_some(head_start + usual),
-            (true, false) => (strikes < MAY_BE_GONE_STRIKES).then_some(CONNECT_TIME_MAX),
-            (false, false) => Some(FALLBACK_GAP + usual),
+            (true, false) if strikes >= MAY_BE_GONE_STRIKES => None,
+            (true, false) if !self.may_have_moved() => Some(CONNECT_TIME_MAX),
+            (_, false) => Some(FALLBACK_GAP + usual),
         }
     }
 

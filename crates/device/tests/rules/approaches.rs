@@ -129,6 +129,17 @@ fn a_phone_that_waits_among_strangers_calls_another_custodian_and_ends_its_detou
 }
 
 #[test]
+fn one_that_a_custodian_keeps_waiting_among_strangers_soon_asks_the_way_if_the_others_are_silent() {
+    let (authority, _, mut bob, _) = pair();
+    bob.set_mode(Mode::Collect);
+    give_pass(&mut bob, &authority, 0);
+    bob.wires.unreachable = vec!["south", "west"];
+    refuse(&mut bob);
+    bob.wait(millis(900));
+    assert_eq!(bob.wires.dialled.last().unwrap(), "authority");
+}
+
+#[test]
 fn where_calls_vanish_tls_is_greeted_within_seconds() {
     let (authority, _, mut bob, _) = pair();
     bob.set_mode(Mode::Collect);
