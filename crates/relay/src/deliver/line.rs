@@ -34,8 +34,8 @@ const USUAL_TURN: Duration = Duration::from_millis(5);
 pub(super) const STEP_MAX: Duration = Duration::from_millis(150);
 
 /// A drain is called for each of its first few windows, and then needs a turn to pack that window and one to write it.
-const CALLS_A_DRAIN: u32 = 4;
-const TURNS_A_WINDOW: u32 = 2;
+const CALLS_A_DRAIN: f64 = 4.0;
+const TURNS_A_WINDOW: f64 = 2.0;
 /// The means of turns are those of about so many samples.
 const SAMPLES_A_MEAN: u32 = 8;
 
@@ -104,15 +104,10 @@ impl Line {
         self.mean_turn = (self.mean_turn * (SAMPLES_A_MEAN - 1) + self.last_step.min(delay)) / SAMPLES_A_MEAN;
     }
 
-    /// At least so long passes between two turns that leave no frame unread.
-    pub(super) fn time_between_calls(&self) -> Duration {
-        self.mean_turn.mul_f64(1.0 + self.mean_turns_passed)
-    }
-
     /// Until a drain ends that has so many `records` ahead of it, its own included.
     fn time_for(&self, records: u64) -> Duration {
-        CALLS_A_DRAIN * (self.time_between_calls() + TURNS_A_WINDOW * self.mean_turn)
-            + self.record_time().mul_f64(records as f64)
+        let turns = CALLS_A_DRAIN * (1.0 + self.mean_turns_passed + TURNS_A_WINDOW);
+        self.mean_turn.mul_f64(turns) + self.record_time().mul_f64(records as f64)
     }
 
     /// For a mailbox of so many `bundles` that joins now.

@@ -132,12 +132,11 @@ pub(super) fn move_time(hello: &pb::Hello) -> Duration {
 }
 
 impl Sessions {
-    /// `delay` is that of a phone's first frame, and `lateness` what peers find. A phone that sends many can fall further
-    /// behind than either shows, since a turn takes only some of its frames.
+    /// `delay` is that of phones' frames, and `lateness` what peers find.
     pub(super) fn measure_waits(&mut self, now: BootTime, delay: Duration, lateness: Duration) {
         let Self { sending_on, line, .. } = self;
         line.note_turn(delay);
-        let live = delay.max(lateness).max(line.time_between_calls());
+        let live = delay.max(lateness);
         sending_on.tick(now, Waits { live, line: line.expected_wait(0), record: line.record_time() });
     }
 

@@ -40,7 +40,7 @@ fn saturate(rig: &mut Rig, relay: usize) {
     rig.set_backed_up(relay, true);
 }
 
-fn greet(rig: &mut Rig, device: u8, hello: fn(pb::Hello) -> pb::Hello) -> Device {
+fn greet(rig: &mut Rig, device: u8, hello: impl Fn(pb::Hello) -> pb::Hello) -> Device {
     let phone = rig.open(0, device);
     rig.send(phone, FromDevice::Hello(hello(pb::Hello::new(Some(card(device))))));
     phone
@@ -65,26 +65,18 @@ fn only_a_wait_that_lasts_and_that_another_custodian_does_not_have_moves_a_phone
 }
 
 #[test]
-fn a_relay_whose_long_turns_always_leave_frames_unread_sends_its_phones_on() {
-    for is_backed_up in [true, false] {
-        let mut rig = Rig::new();
-        let phone = rig.connect(0, SENDER);
-        rig.set_turn(0, 14);
-        rig.set_backed_up(0, is_backed_up);
-        run_for(&mut rig, 5 * LATE);
-        assert_eq!(is_sent_on(&mut rig, phone), is_backed_up);
-    }
-}
-
-#[test]
 fn once_a_burst_of_work_is_over_only_newcomers_are_sent_on() {
     let mut rig = Rig::new();
     let phone = rig.connect(0, SENDER);
+    rig.run(5);
+    let Some(ToDevice::Welcome(welcome)) = rig.told(phone).into_iter().next() else { panic!("no welcome") };
+    let custodians = pb::Hello::digest_of(&welcome.custodians);
+    // The others are too busy to take phones at first.
     (0..3).for_each(|relay| rig.set_delay(relay, if relay == 0 { LATE } else { LATE / 6 }));
     run_for(&mut rig, LATE);
     (0..3).for_each(|relay| rig.set_delay(relay, Duration::ZERO));
     run_for(&mut rig, 3 * LATE / 4);
-    let newcomer = rig.connect(0, RECIPIENTS[0]);
+    let newcomer = greet(&mut rig, RECIPIENTS[0], |hello| pb::Hello { custodians, ..hello });
     rig.run(20);
     assert_eq!([phone, newcomer].map(|it| is_sent_on(&mut rig, it)), [false, true]);
 }
