@@ -1,3 +1,4 @@
+use axum::http::StatusCode;
 use axum::response::Response;
 use postern_admin::*;
 use postern_operator::{check_same_fate, replaced_already};
@@ -61,6 +62,9 @@ pub(crate) struct NewDevice {
     /// If the name exists and has not joined, it is this person's, so give its invite again.
     #[serde(default)]
     same_person: bool,
+    /// It is a server, which rosters need not list. That takes an admin's key.
+    #[serde(default)]
+    server: bool,
     /// The web app's address, for a link.
     app: Option<String>,
     #[serde(default)]
@@ -88,6 +92,7 @@ pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Re
                 "nothing was added: {:?} exists, and waits for no invite of yours. Add another person under another name",
                 new.name.0
             );
+            new.server.then(|| desk.client.check_may_mark_servers()).transpose()?;
             let device =
                 desk.client.add_device(new.name.0, new.mission.0, new.zone, number(new.invite_for_ms))?;
             let device = device.ok_or_else(|| Failure::refused(taken))?;
@@ -100,6 +105,7 @@ pub(crate) async fn add_device(caller: Caller, Json(new): Json<NewDevice>) -> Re
                     device.invite.name
                 )));
             }
+            new.server.then(|| desk.client.mark_servers(vec![device.invite.id.to_string()], true)).transpose()?;
             Ok(Json(AddedDevice { invite: form.of(device.invite), added: device.added }))
         })
         .await
@@ -269,4 +275,50 @@ pub(crate) async fn identify(
 ) -> Response {
     let request = Request::IdentifyDevice { name: device.name.0, id: whose.person.clone() };
     caller.run(move |desk| desk.ask(request).map(|()| Json(whose))).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewName {
+    new_name: Name,
+}
+
+/// Give a person another name in rosters and requests
+///
+/// Her device keeps its own, by which phones know it.
+#[utoipa::path(
+    post, path = "/v1/devices/{name}/rename", params(Named, Repeat), request_body = NewName,
+    responses((status = 204))
+)]
+pub(crate) async fn rename(caller: Caller, Path(device): Path<Named>, Json(new): Json<NewName>) -> Response {
+    let request = Request::RenamePerson { name: device.name.0, new_name: new.new_name.0 };
+    caller.run(|desk| desk.ask(request).map(|()| StatusCode::NO_CONTENT)).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Servers {
+    devices: Vec<Name>,
+    /// False takes the mark away.
+    server: bool,
+    #[serde(default)]
+    dry_run: bool,
+}
+
+/// Say whether devices are servers, which rosters need not list
+///
+/// One that a sync has cut off, and that no roster has ever listed, gets its missions back with the mark.
+#[utoipa::path(
+    post, path = "/v1/servers", params(Patience, Repeat), request_body = Servers,
+    responses((status = 200, body = Done<MembersChanged>))
+)]
+pub(crate) async fn mark_servers(caller: Caller, Json(servers): Json<Servers>) -> Response {
+    let Servers { devices, server: are_servers, dry_run } = servers;
+    let request = Request::MarkServers(MarkServers { names: names(devices), are_servers, dry_run });
+    caller
+        .run(move |desk| {
+            let changed: MembersChanged = desk.ask(request)?;
+            desk.conclude(changed.revocation, dry_run, changed).map(Json)
+        })
+        .await
 }

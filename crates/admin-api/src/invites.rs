@@ -24,9 +24,6 @@ const CODES_A_PAGE_MAX: usize = 1_000;
 pub(crate) struct Invite {
     #[serde(flatten)]
     invite: DeviceInvite,
-    /// With `app`: opens the web app with this invite.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    link: Option<String>,
     /// With `qr`: the link, or else the invite, as an SVG image. Absent if no QR code holds that much.
     #[serde(skip_serializing_if = "Option::is_none")]
     qr_svg: Option<String>,
@@ -56,10 +53,14 @@ impl Form {
         })
     }
 
-    pub(crate) fn of(&self, invite: DeviceInvite) -> Invite {
-        let link = self.app.as_ref().map(|app| app.link(&invite));
-        let qr_svg = self.qr.then(|| qr_svg(link.as_ref().unwrap_or(&invite.invite))).flatten();
-        Invite { invite, link, qr_svg }
+    pub(crate) fn link(&self, invites: &mut [DeviceInvite]) {
+        self.app.iter().for_each(|app| app.add_to(invites));
+    }
+
+    pub(crate) fn of(&self, mut invite: DeviceInvite) -> Invite {
+        self.link(std::slice::from_mut(&mut invite));
+        let qr_svg = self.qr.then(|| qr_svg(invite.link.as_ref().unwrap_or(&invite.invite))).flatten();
+        Invite { invite, qr_svg }
     }
 }
 

@@ -39,6 +39,8 @@ struct Document;
 pub fn router(tokens: postern_rest::Tokens<Operator>) -> axum::Router {
     let further = OpenApiRouter::new()
         .routes(routes!(devices::identify))
+        .routes(routes!(devices::rename))
+        .routes(routes!(devices::mark_servers))
         .routes(routes!(devices::replace_revoked))
         .routes(routes!(rosters::import_roster))
         .routes(routes!(rosters::sync_roster))

@@ -20,6 +20,9 @@ impl Request {
             Self::ListInvites { mission } => format!("the invites of mission {mission:.128}"),
             Self::ReplaceRevoked { names, .. } => about("device replace", &mut names.iter()),
             Self::IdentifyDevice { name, .. } => of("device identify", name),
+            Self::RenamePerson { name, .. } => of("device rename", name),
+            Self::MarkServers(it) if it.are_servers => about("device mark-server", &mut it.names.iter()),
+            Self::MarkServers(it) => about("device unmark-server", &mut it.names.iter()),
             Self::SyncRoster(_) => "device sync".into(),
             // Under the sync's own words, the sync would count as begun.
             Self::HoldLeavers(_) => "suspend the leavers of a refused device sync".into(),

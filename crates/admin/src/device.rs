@@ -51,6 +51,9 @@ pub struct DeviceRow {
     /// The operator knows that a leaver's name, or an id with a new name, still means the same person.
     #[serde(skip_serializing_if = "Not::not")]
     pub is_vouched_for: bool,
+    /// The operator has said that no id ever passes to another person, so this one may come with any new name.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub has_lifelong_id: bool,
     /// Only the name says whose row this is, and the operator has not said that this is enough for a new mission.
     #[serde(skip_serializing_if = "Not::not")]
     pub may_be_namesake: bool,
@@ -97,6 +100,8 @@ pub struct DevicesAdded {
     pub members: MembersChanged,
     #[serde(default)]
     pub people: PeopleMatched,
+    #[serde(default)]
+    pub housekeeping: crate::Housekeeping,
     /// Listed devices whose invites had run out unused, and that get new ones.
     #[serde(default)]
     pub renewed_invites: usize,
@@ -151,6 +156,15 @@ pub struct DeviceInvite {
     pub invite: String,
     #[schema(value_type = u64)]
     pub expires_at: Time,
+    /// The id that rosters give the person.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub person: Option<String>,
+    /// From the roster's row. The authority never hears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub email: Option<String>,
+    /// With `app`: opens the web app with this invite.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -191,6 +205,9 @@ pub struct DeviceInfo {
     pub person: Option<String>,
     #[serde(default)]
     pub listed_as: Option<String>,
+    /// Rosters need not list it.
+    #[serde(default)]
+    pub is_server: bool,
     /// The first of `missions`, or empty.
     pub mission: String,
     #[serde(default)]

@@ -24,6 +24,7 @@ mod report;
 mod response;
 mod retime;
 mod revocation;
+mod roster;
 mod status;
 
 pub use attested::{Attestable, Attested, InviteKeys, NewSigner, SignerCard, SkippedSigner};
@@ -44,4 +45,5 @@ pub use report::*;
 pub use response::{Answer, KnownNames, Response};
 pub use retime::retimed;
 pub use revocation::*;
+pub use roster::{Housekeeping, MarkServers, SyncPolicy};
 pub use status::*;

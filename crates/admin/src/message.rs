@@ -46,6 +46,13 @@ pub enum Request {
         name: String,
         id: String,
     },
+    /// `Done`: says what rosters and commands call a device's person. The device keeps its own name.
+    RenamePerson {
+        name: String,
+        new_name: String,
+    },
+    /// `MembersChanged`.
+    MarkServers(MarkServers),
     /// `Devices`.
     ListDevices(DeviceQuery),
     /// `Device`.
@@ -76,7 +83,7 @@ pub enum Request {
     SyncRoster(SyncRoster),
     /// `Restricted`: suspends the rows' phones, and has `status` show the refusal, both until a sync succeeds.
     HoldLeavers(RefusedRoster),
-    /// `Done`: has `status` forget what was wrong with the last roster. It frees no phone.
+    /// `Done`: has `status` forget what was wrong with the last roster, and expect no other. It frees no phone.
     DismissRoster,
 
     /// `GrantsAdded`.
@@ -307,6 +314,7 @@ impl Request {
             | Self::SyncRoster(SyncRoster { dry_run, .. })
             | Self::SetMissions(SetMissions { dry_run, .. })
             | Self::ChangeMembers(ChangeMembers { dry_run, .. })
+            | Self::MarkServers(MarkServers { dry_run, .. })
             | Self::AddGrants(AddGrants { dry_run, .. })
             | Self::RenewGrants(RenewGrants { dry_run, .. })
             | Self::WriteOff(WriteOff { preview: dry_run, .. }) => !dry_run,
@@ -370,6 +378,8 @@ impl Request {
             | Self::ReplaceDevice { .. }
             | Self::ShowDevice { replacement: Some(_), .. }
             | Self::IdentifyDevice { .. }
+            | Self::RenamePerson { .. }
+            | Self::MarkServers(_)
             | Self::ReplaceRevoked { .. } => Role::Admin,
             Self::AddDevices(_)
             | Self::Reinvite { .. }

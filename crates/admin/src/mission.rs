@@ -147,6 +147,8 @@ pub struct SyncRoster {
     pub ended_max: Option<usize>,
     /// The file ends without a line break, so its last cell may be cut short.
     pub ends_abruptly: bool,
+    #[serde(skip_serializing_if = "crate::SyncPolicy::is_empty")]
+    pub policy: crate::SyncPolicy,
     pub reason: String,
     pub dry_run: bool,
     /// See [`crate::Request::ask_for_plan`].
@@ -188,6 +190,9 @@ pub struct MembersChanged {
     pub kept_out: usize,
     /// Devices that lose a mission without gaining one. A sync counts only those that it does not list.
     pub leavers: usize,
+    /// Earlier leavers whose phones a sync revokes.
+    #[serde(default)]
+    pub revoked: usize,
     /// The first 1,000, departures first.
     pub changes: Vec<MemberChange>,
     /// An import's leads that keep their parts, since those may have changed after the file was written.
@@ -197,7 +202,7 @@ pub struct MembersChanged {
     /// release 0.6.0 may have given them. The first 1,000, as `DEVICE in MISSION`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub kept_in_doubt: Vec<String>,
-    /// Missions that nobody is in yet. One may be a slip of the pen.
+    /// Missions that nobody is in yet, and that get no rule. One may be a slip of the pen.
     pub new_missions: Vec<String>,
     #[serde(flatten)]
     pub edges: EdgesChanged,

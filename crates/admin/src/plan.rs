@@ -227,7 +227,12 @@ fn size(response: &Response) -> (usize, usize) {
         Response::MissionsSet(it) => (edges(&it.edges), 0),
         Response::GrantsAdded(it) => (it.granted + it.regranted + it.withdrawn + it.shortened, it.renewed),
         Response::DevicesAdded(it) => {
-            (it.added + it.corrected + it.people.identified + members(&it.members), it.renewed_invites)
+            let unlisted =
+                it.members.revoked + it.housekeeping.founded.len() + it.housekeeping.new_phones.len();
+            (
+                it.added + it.corrected + it.people.identified + members(&it.members) + unlisted,
+                it.renewed_invites,
+            )
         }
         _ => (0, 0),
     }

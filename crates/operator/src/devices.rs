@@ -27,6 +27,10 @@ impl AppAddress {
     pub fn link(&self, invite: &DeviceInvite) -> String {
         format!("{}#{}", self.0, invite.invite)
     }
+
+    pub fn add_to(&self, invites: &mut [DeviceInvite]) {
+        invites.iter_mut().for_each(|it| it.link = Some(self.link(it)));
+    }
 }
 
 /// A repeat changes nothing, so it must not pass for one that has put the old phone's mail in quarantine.
@@ -81,6 +85,16 @@ impl Client {
         let add = AddDevices { rows, invite_valid_ms, corrects_nothing: true, ..Default::default() };
         let DevicesAdded { mut invites, added, is_repeat, .. } = self.ask(Request::AddDevices(add))?;
         Ok(invites.pop().map(|invite| AddedDevice { invite, added: added > 0, is_repeat }))
+    }
+
+    /// Fails if this operator could mark no device. It goes before a server is added, so that none is left without its mark.
+    pub fn check_may_mark_servers(&mut self) -> Result<(), Error> {
+        let nothing = MarkServers { are_servers: true, dry_run: true, ..Default::default() };
+        self.ask::<MembersChanged>(Request::MarkServers(nothing)).map(drop)
+    }
+
+    pub fn mark_servers(&mut self, names: Vec<String>, are_servers: bool) -> Result<MembersChanged, Error> {
+        self.ask(Request::MarkServers(MarkServers { names, are_servers, dry_run: false }))
     }
 
     /// For one that is confirmed, and begins with a look at the device.

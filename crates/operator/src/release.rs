@@ -16,6 +16,7 @@ pub(crate) fn needed_for(request: &Request) -> Option<Release> {
         {
             None
         }
+        Request::SyncRoster(sync) if !sync.policy.is_empty() => Some(Release::parse("0.7.0")),
         Request::Node(NodeRequest::Backup) => Some(Release::FLOOR),
         Request::RotateSigner { signer, .. } if signer.names_nodes() => Some(Release::FLOOR),
         Request::RevokeOperator { .. }

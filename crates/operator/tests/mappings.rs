@@ -110,3 +110,33 @@ fn a_mapping_with_letters_that_cannot_be_read_is_refused() {
     }
     Mapping::parse(&saved("é".as_bytes())).unwrap();
 }
+
+#[test]
+fn a_job_title_makes_a_lead_and_an_office_a_zone() {
+    let file = "Name,Team,Title,Office\na,red,TEAM LEADER,Nairobi\nb,red,Field Coordinator,Goma Camp 2\n\
+                c,red,Assistant Coordinator,west\nd,red,yes,\n";
+    let lines = r#"
+        lead."Team Leader" = "yes"
+        lead."*Coordinator*" = "yes"
+        lead."*Assistant Coordinator*" = "no"
+        zone."Nairobi" = "North"
+        zone."*Goma*" = "south"
+    "#;
+    let read = |mapping: &str| {
+        let mapping = Mapping::parse(mapping.as_bytes())?;
+        let reading = Reading { mapping, ..Reading::at("2027-03-10T12:00Z".parse().unwrap()) };
+        let rows = read_roster(file.as_bytes(), &reading)?.rows.into_iter();
+        Ok::<_, Problems>(
+            rows.map(|it| format!("{}/{}", it.leads.unwrap(), it.device.zone)).collect::<Vec<_>>(),
+        )
+    };
+    let mapping = format!("column.Title = 'lead'\ncolumn.Office = 'zone'\n{lines}");
+    assert_eq!(read(&mapping).unwrap(), ["true/north", "true/south", "false/west", "false/"]);
+    assert_eq!(
+        read(&format!("{mapping}zone.'*' = 'east'")).unwrap()[1..],
+        ["true/south", "false/east", "false/east"]
+    );
+    let unread = read(&format!("column.Title = 'unread'\ncolumn.Office = 'unread'\n{lines}")).unwrap_err();
+    assert_eq!(unread.0.len(), 2, "lines that no column uses would make nobody a lead");
+    assert!(read(&format!("{mapping}lead.Cook = 'maybe'")).unwrap_err().0[0].message.contains("yes, no"));
+}

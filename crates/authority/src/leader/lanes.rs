@@ -88,6 +88,7 @@ impl Lane {
                 (Self::Moving, it.dry_run)
             }
             Request::ChangeMembers(it) => (Self::Missions, it.dry_run),
+            Request::MarkServers(it) => (Self::Missions, it.dry_run),
             Request::SyncRoster(it) => (Self::Roster, it.dry_run),
             Request::ReleaseQuarantine(it) => (Self::Missions, it.preview),
             Request::DiscardQuarantine(it) => (Self::Missions, it.preview),

@@ -1,7 +1,7 @@
 //! What only the leader does. None of it is replicated, and all of it ends with the reign.
 //!
 //! Each part imports only those before it: `turn`, `proposer` and `wording`; the dealings with relays, which `relays` gathers;
-//! `timekeeping`, `gathering`, `chores` and `tending`; `opening`; `reign`; `diagnosis`; `admin`.
+//! `timekeeping`, `gathering`, `chores`, `tending` and `isolation`; `opening`; `reign`; `diagnosis`; `admin`.
 
 mod admin;
 mod chores;
@@ -15,6 +15,7 @@ mod follower;
 mod gathering;
 mod held_edges;
 mod holders;
+mod isolation;
 mod lanes;
 mod leases;
 mod opening;

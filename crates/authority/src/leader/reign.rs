@@ -13,6 +13,7 @@ use postern_wire::{
 use super::chores::Chores;
 use super::gathering::Gathering;
 use super::held_edges::{Edges, HeldEdges};
+use super::isolation::Isolation;
 use super::lanes::Lanes;
 use super::opening::{Admitting, Opening};
 use super::proposer::{Proposer, Ticket};
@@ -27,6 +28,7 @@ pub(crate) struct Reign {
     term: u64,
     pub(super) log: Proposer,
     pub(super) tending: Tending,
+    pub(super) isolation: Isolation,
     pub(super) lanes: Lanes,
     /// The revocations of the replacements whose commit no operator has been told of.
     pub(super) unreported_replacements: BTreeSet<u64>,
@@ -64,6 +66,7 @@ impl Reign {
             term,
             log: Proposer::begin(now, entropy, state.restore.is_from_backup, edges_an_entry),
             tending: Tending::default(),
+            isolation: Isolation::default(),
             lanes: Lanes::default(),
             unreported_replacements: BTreeSet::new(),
             revocations_inherited: state.revocations.latest(),
@@ -266,6 +269,7 @@ impl Reign {
         tending.poll(turn, log, time);
         feeds.pump(turn, leases, holders, hold);
         rotation.retire_outgoing(turn, log, tracker);
+        self.isolation.poll(turn.state, turn.now, time.early);
     }
 
     fn admitting(&mut self) -> Admitting<'_> {

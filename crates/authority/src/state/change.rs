@@ -322,6 +322,11 @@ pub(crate) enum Change {
     SetEdgesAnEntry(usize),
     /// One bounded part of what changes to hubs have left.
     WorkOffRemainder,
+    /// With no issue, it takes the marks away.
+    MarkServers(Vec<String>, Option<Issue>),
+    /// A roster has listed these devices, which were added by name.
+    NoteListed(Vec<String>),
+    NoteSyncs(Proto<pb::SyncsDossier>),
 }
 
 impl From<Line> for Change {

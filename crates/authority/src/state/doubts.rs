@@ -87,9 +87,13 @@ impl State {
     }
 
     /// Keys for other missions have rosters of their own, so each set of missions has a card.
-    fn roster_card_id(&self, missions: &[String]) -> [u8; 16] {
+    pub(super) fn scope_card_id(&self, domain: &[u8], missions: &[String]) -> [u8; 16] {
         let sorted = BTreeSet::from_iter(missions.iter().map(|it| postern_names::name_key(it)));
-        self.card_id(b"postern/1/roster-fault-id", &Vec::from_iter(sorted).join("\n"))
+        self.card_id(domain, &Vec::from_iter(sorted).join("\n"))
+    }
+
+    fn roster_card_id(&self, missions: &[String]) -> [u8; 16] {
+        self.scope_card_id(b"postern/1/roster-fault-id", missions)
     }
 
     pub(super) fn note_roster_fault(&mut self, fault: &pb::RosterFaultDossier) {
@@ -104,10 +108,14 @@ impl State {
         }
     }
 
-    /// For the missions to which some operator's key is limited, and for the whole network.
     pub(crate) fn roster_faults(&self) -> impl Iterator<Item = &pb::RosterFaultDossier> {
+        self.roster_scopes().filter_map(|missions| self.roster_fault(missions))
+    }
+
+    /// The missions to which some operator's key is limited, and none for the whole network.
+    pub(super) fn roster_scopes(&self) -> impl Iterator<Item = &[String]> {
         let limits = self.operators.known().map(|(index, _)| self.operators.missions(index));
         let distinct = BTreeMap::from_iter(limits.chain([&[][..]]).map(|it| (self.roster_card_id(it), it)));
-        distinct.into_values().filter_map(|missions| self.roster_fault(missions))
+        distinct.into_values()
     }
 }

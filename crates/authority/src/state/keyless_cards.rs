@@ -262,7 +262,7 @@ impl State {
                 Some(())
             }
             Some(Kind::Lag(_) | Kind::Offset(_) | Kind::Answer(_) | Kind::Grounds(_)) => Some(()),
-            Some(Kind::RosterFault(_)) => Some(()),
+            Some(Kind::RosterFault(_) | Kind::Server(_) | Kind::Syncs(_)) => Some(()),
             Some(Kind::LeftMission(name)) => {
                 self.directory.adopt_mission(name);
                 Some(())

@@ -25,8 +25,10 @@ mod restore;
 mod restrict;
 mod revocations;
 mod roster;
+mod servers;
 mod steps;
 mod supports;
+mod syncs;
 mod table;
 mod touched;
 
@@ -586,6 +588,9 @@ impl State {
             Change::RedateRegrants => directory.redate_regrants(),
             Change::NotePlan(plan) => self.note_plan(&plan.0),
             Change::NoteRosterFault(fault) => self.note_roster_fault(&fault.0),
+            Change::MarkServers(names, issue) => names.iter().for_each(|name| self.mark_server(name, *issue)),
+            Change::NoteListed(names) => names.iter().for_each(|name| self.note_listed(name)),
+            Change::NoteSyncs(syncs) => self.note_syncs(&syncs.0),
             Change::NoteGap(gap) => self.note_lag(gap.dossier(true)),
             Change::SetUtcOffset { at, offset, founded_at } => self.set_utc_offset(*at, *offset, *founded_at),
             Change::NoteLeavers(notes) => {

@@ -85,6 +85,9 @@ verbs! {
     ConfirmTime = "authority confirm-time",
     ResumeAuthority = "authority resume",
     ResumeDeliveries = "authority resume-deliveries",
+    DeviceRename = "device rename",
+    MarkServer = "device mark-server",
+    UnmarkServer = "device unmark-server",
 }
 
 impl Verb {
@@ -109,6 +112,7 @@ impl Verb {
         use Verb::*;
         self.is_regrouping()
             || matches!(self, DeviceAdd | DeviceInvite | DeviceIdentify | DeviceReplace | DismissRoster)
+            || matches!(self, DeviceRename | MarkServer | UnmarkServer)
             || matches!(self, MissionSet | GrantAdd | GrantImport | GrantSync | GrantRenew | Resume)
     }
 

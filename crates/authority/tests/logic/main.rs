@@ -23,3 +23,4 @@ mod rig;
 mod samples;
 mod scale;
 mod trust;
+mod unattended;

@@ -102,6 +102,16 @@ impl<'a> Sheet<'a> {
                 problems.push(header, format!("the header has no column {heading:?}"));
             }
         }
+        let Mapping { leads, zones, .. } = self.mapping;
+        for (field, is_unused) in [(Field::Lead, leads.is_empty()), (Field::Zone, zones.is_empty())] {
+            if !is_unused && self.first(field).is_none() {
+                let (word, advice) = (field.word(), line("column", &["HEADING"], field.word()));
+                problems.push(
+                    header,
+                    format!("the mapping has `{word}` lines, and no column for them: add `{advice}`"),
+                );
+            }
+        }
         let mut seen = HashSet::new();
         for Column { heading, field, words, .. } in &self.columns {
             let message = match field {

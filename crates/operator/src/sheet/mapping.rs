@@ -123,10 +123,7 @@ pub(super) struct Words(BTreeMap<String, Verdict>);
 
 impl Words {
     pub(super) fn verdict(&self, key: &str) -> Option<Verdict> {
-        let is_in_cell = |word: &str| {
-            word.strip_prefix('*').and_then(|it| it.strip_suffix('*')).is_some_and(|it| key.contains(it))
-        };
-        let patterns = self.0.iter().filter(|(word, _)| is_in_cell(word)).map(|(_, verdict)| verdict);
+        let patterns = self.0.iter().filter(|(word, _)| is_part_of(word, key)).map(|(_, verdict)| verdict);
         self.0.get(key).or_else(|| patterns.max()).copied()
     }
 
@@ -138,6 +135,39 @@ impl Words {
     }
 }
 
+/// What the words of a column stand for, by name keys. A word between two `*` matches every cell that contains it, and `*`
+/// alone any other cell.
+#[derive(Debug, Clone)]
+pub(super) struct Glossary<T>(BTreeMap<String, T>);
+
+impl<T> Default for Glossary<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T> Glossary<T> {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The cell's own line counts first, and then the longest that matches.
+    pub(super) fn get(&self, cell: &str) -> Option<&T> {
+        let key = name_key(cell);
+        let parts = self.0.iter().filter(|(word, _)| *word == "*" || is_part_of(word, &key));
+        self.0.get(&*key).or_else(|| parts.max_by_key(|(word, _)| word.len()).map(|it| it.1))
+    }
+
+    /// Returns whether the word was there already.
+    fn add(&mut self, word: &str, meaning: T) -> bool {
+        self.0.insert(name_key(word.trim()).into(), meaning).is_some()
+    }
+}
+
+fn is_part_of(word: &str, key: &str) -> bool {
+    word.strip_prefix('*').and_then(|it| it.strip_suffix('*')).is_some_and(|it| key.contains(it))
+}
+
 /// The empty one leaves a file to the documented headings and words.
 #[derive(Debug, Clone, Default)]
 pub struct Mapping {
@@ -145,6 +175,10 @@ pub struct Mapping {
     pub(super) columns: BTreeMap<String, (Field, String)>,
     pub(super) words: BTreeMap<String, Words>,
     pub(super) dates: BTreeMap<String, DateForm>,
+    /// For the column of leads, if that holds job titles. Any other title is a member's.
+    pub(super) leads: Glossary<bool>,
+    /// For the column of zones, if that holds offices.
+    pub(super) zones: Glossary<String>,
     /// The fields whose documented headings are not read.
     pub(super) passed_over: Vec<Field>,
     /// For any column, and for the names of people whose rows leave it open.
@@ -155,6 +189,8 @@ pub struct Mapping {
     pub skips_unassigned: bool,
     /// No name ever passes to another person, so a row needs no id to give a phone another mission.
     pub moves_by_name: bool,
+    /// No id ever passes to another person, so a known one may come with any new name.
+    pub(super) renames_by_id: bool,
     /// A person may have several rows, and one that says "left" ends only its own post.
     pub(super) has_row_per_post: bool,
     /// The files are known to be whole, though no line break ends them.
@@ -167,8 +203,11 @@ struct Saved {
     column: BTreeMap<String, Spanned<String>>,
     word: BTreeMap<String, BTreeMap<String, Spanned<String>>>,
     date: BTreeMap<String, Spanned<String>>,
+    lead: BTreeMap<String, Spanned<String>>,
+    zone: BTreeMap<String, Spanned<String>>,
     skip_unassigned: bool,
     move_by_name: bool,
+    rename_by_id: bool,
     row_per_post: bool,
     no_final_line_break: bool,
 }
@@ -177,7 +216,11 @@ impl Mapping {
     /// What can change a file's meaning. The other settings only let a file pass that would be refused.
     pub(super) fn gist(&self) -> String {
         let Self { columns, words, dates, passed_over, loose_words, date_order, has_row_per_post, .. } = self;
-        format!("{:?}", (columns, words, dates, passed_over, loose_words, date_order, has_row_per_post))
+        let glossaries = (&self.leads, &self.zones);
+        format!(
+            "{:?}",
+            (columns, words, dates, passed_over, loose_words, date_order, has_row_per_post, glossaries)
+        )
     }
 
     /// Reads a saved one.
@@ -190,6 +233,7 @@ impl Mapping {
         let mut mapping = Self {
             skips_unassigned: saved.skip_unassigned,
             moves_by_name: saved.move_by_name,
+            renames_by_id: saved.rename_by_id,
             has_row_per_post: saved.row_per_post,
             ends_open: saved.no_final_line_break,
             ..Self::default()
@@ -221,6 +265,13 @@ impl Mapping {
         for (heading, form) in &saved.date {
             let add = |it| mapping.dates.insert(heading_key(heading), it).is_some();
             note(heading, form, one_of(&DATE_FORMS, form.get_ref()).map(add));
+        }
+        for (title, leads) in &saved.lead {
+            let add = |it| mapping.leads.add(title, it);
+            note(title, leads, one_of(&[("yes", true), ("no", false)], leads.get_ref()).map(add));
+        }
+        for (office, zone) in &saved.zone {
+            note(office, zone, Ok(mapping.zones.add(office, zone.get_ref().trim().to_owned())));
         }
         problems.0.sort_by_key(|problem| problem.line);
         problems.into_result(mapping)

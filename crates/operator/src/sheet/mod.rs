@@ -25,7 +25,7 @@ pub use self::grants::{Grants, read_grants};
 pub use self::list::{List, PassedOver, Title, read_list};
 pub use self::mapping::{Field, Mapping};
 pub use self::problems::Problems;
-pub use self::roster::{Reading, Roster, read_roster, sure_leavers};
+pub use self::roster::{Addresses, Reading, Roster, read_roster, sure_leavers};
 use crate::normal_name;
 
 /// The name in which a file stops with no line break, and which may be the beginning of another.

@@ -10,7 +10,7 @@ use super::grant::{GRANT_HEADINGS, grant_cells};
 use super::listing::Limit;
 use super::mapping::Draft;
 use super::roster_file::{RosterFile, describe_people, summary};
-use super::{ask_in_bulk, invites, replace, roster};
+use super::{ask_in_bulk, invites, mission, replace, roster};
 use crate::context::Context;
 use crate::human::{self, count};
 use crate::options::{self, word};
@@ -31,6 +31,9 @@ pub(crate) enum Command {
         /// If the name exists and has not joined, it is this person's, so print its invite again
         #[arg(long)]
         same_person: bool,
+        /// It is a server, such as a duty desk, which rosters need not list
+        #[arg(long)]
+        server: bool,
         #[command(flatten)]
         life: invites::Life,
         #[command(flatten)]
@@ -40,7 +43,17 @@ pub(crate) enum Command {
     Import(Import),
     /// Make missions match a whole roster: add its joiners, move its movers, and end the edges of whoever it lacks
     Sync(roster::Options),
-    /// Have `status` forget a roster that was refused, or went in without some rows, if no other is to follow
+    /// Mark devices as servers, which rosters need not list. One that a sync has cut off gets its missions back
+    MarkServer {
+        #[arg(required = true, value_parser = options::name)]
+        names: Vec<String>,
+    },
+    /// Take that mark away, so that the next sync cuts the devices off unless it lists them
+    UnmarkServer {
+        #[arg(required = true, value_parser = options::name)]
+        names: Vec<String>,
+    },
+    /// Have `status` forget a roster that was refused, went in without some rows or is overdue, if no other is to follow
     DismissRoster,
     /// Draft a mapping, which says what a roster's columns, statuses and dates mean
     Mapping(Draft),
@@ -61,6 +74,13 @@ pub(crate) enum Command {
         name: String,
         /// The person's id in the roster
         id: String,
+    },
+    /// Give a person another name in rosters and commands. Her device keeps its own, by which phones know it
+    Rename {
+        #[arg(value_parser = options::name)]
+        name: String,
+        #[arg(value_parser = options::name)]
+        new_name: String,
     },
     /// List or search devices
     List {
@@ -97,12 +117,13 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     let (mut admin, out) = (context.admin()?, context.out);
     match command {
         Command::Mapping(_) => unreachable!("it needs no network, and is done above"),
-        Command::Add { name, mission, zone, same_person, life, display } => {
+        Command::Add { name, mission, zone, same_person, server, life, display } => {
             let taken = format!(
                 "nothing was added: {name} exists, and waits for no invite of yours. Add another person under another \
                  name. `postern device show {}` shows who has this one",
                 shell_word(&name)
             );
+            server.then(|| admin.check_may_mark_servers()).transpose()?;
             let device = admin.add_device(name, mission, zone, life.invite_for)?.context(taken)?;
             if !device.added {
                 let name = &device.invite.name;
@@ -116,10 +137,20 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
                 );
                 out.confirm(&format!("Is this the same {name}?"), same_person)?;
             }
+            server.then(|| admin.mark_servers(vec![device.invite.id.to_string()], true)).transpose()?;
             display.show(&device.invite, &device, out)
         }
         Command::Import(options) => import(options, context),
         Command::Sync(options) => roster::run(options, context),
+        Command::MarkServer { names } => mark(names, true, context),
+        Command::UnmarkServer { names } => mark(names, false, context),
+        Command::Rename { name, new_name } => {
+            let text =
+                format!("{name} is now listed as {new_name}. Phones go on showing the device's own name.");
+            let summary = json!({"name": name, "listed_as": new_name});
+            admin.ask::<()>(Request::RenamePerson { name, new_name })?;
+            out.result(&summary, text)
+        }
         Command::DismissRoster => {
             admin.ask::<()>(Request::DismissRoster)?;
             let text = "`status` no longer shows the last roster. Any phone that it has suspended stays so.";
@@ -148,16 +179,28 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
     }
 }
 
+fn mark(names: Vec<String>, are_servers: bool, context: &Context) -> Result<()> {
+    let fate = if are_servers { "Rosters need not list" } else { "Rosters must list" };
+    let (mut admin, mut text) =
+        (context.admin()?, format!("{fate} {}.", human::some_of(&names, names.len())));
+    let changed = admin.mark_servers(names, are_servers)?;
+    text.extend((changed.joined > 0).then(|| format!("\n{}", mission::describe(&changed))));
+    mission::conclude(&mut admin, &changed, text, changed.revocation, false, context)
+}
+
 fn import(Import { roster, dry_run }: Import, context: &Context) -> Result<()> {
     let (bytes, mapping) = roster.load()?;
-    let take = |roster: Roster| Ok((Leads::of(&roster), roster.into_devices()?));
-    let (leads, rows) = roster.read(&mut context.admin()?, (&bytes, mapping), take, context)?;
+    let take = |mut roster: Roster| {
+        Ok((Leads::of(&roster), std::mem::take(&mut roster.addresses), roster.into_devices()?))
+    };
+    let (leads, addresses, rows) = roster.read(&mut context.admin()?, (&bytes, mapping), take, context)?;
     let invites_file = roster.invites_file()?;
     let size = rows.len();
     let (invite_valid_ms, meant_missions) = (roster.life.invite_for, Some(roster.new_mission.clone()));
     let add = AddDevices { rows, invite_valid_ms, dry_run, meant_missions, ..Default::default() };
-    let answer: DevicesAdded =
+    let mut answer: DevicesAdded =
         ask_in_bulk(&mut context.admin()?, "Importing", size, Request::AddDevices(add))?;
+    roster.address(&mut answer.invites, &addresses);
 
     let DevicesAdded { added, corrected, unchanged, .. } = answer;
     let verb = if dry_run { "Would add" } else { "Added" };
@@ -204,7 +247,7 @@ fn device_cells(device: &DeviceInfo) -> [String; 6] {
         )
     });
     [
-        name.clone(),
+        if device.is_server { format!("{name} (server)") } else { name.clone() },
         human::or_dash(Some(missions.collect::<Vec<_>>().join(", "))),
         human::or_dash(Some(zone)),
         human::word(state) + &human::pending(*pending),

@@ -17,7 +17,11 @@ use crate::human;
 use crate::options::duration_ms;
 use crate::output::Output;
 
-const HEADINGS: [&str; 3] = ["device", "invite", "expires"];
+const HEADINGS: [&str; 6] = ["device", "invite", "expires", "id", "email", "link"];
+/// Before release 0.7.0 a file had only so many.
+const FIRST_COLUMNS: usize = 3;
+
+type Row = [String; HEADINGS.len()];
 
 #[derive(clap::Args)]
 pub(crate) struct Display {
@@ -77,10 +81,9 @@ impl File {
             let first = BufReader::new(file).lines().next().transpose();
             let message =
                 format!("{} holds something other than invites: pass another --invites FILE", path.display());
-            ensure!(
-                first.is_ok_and(|first| first.is_none_or(|line| line == HEADINGS.join(","))),
-                bad_input(message)
-            );
+            let is_own =
+                |line| [&HEADINGS[..], &HEADINGS[..FIRST_COLUMNS]].iter().any(|it| it.join(",") == line);
+            ensure!(first.is_ok_and(|first| first.is_none_or(is_own)), bad_input(message));
         }
         Ok(Self(path))
     }
@@ -95,8 +98,12 @@ impl File {
         if invites.is_empty() {
             return self.drop_dead(text, context).map(|()| None);
         }
-        let row =
-            |it: &DeviceInvite| [as_text(&it.name).into(), it.invite.clone(), human::time(it.expires_at)];
+        let row = |it: &DeviceInvite| {
+            let [id, email, link] =
+                [&it.person, &it.email, &it.link].map(|it| it.as_deref().unwrap_or_default());
+            let cells = [&*it.name, &it.invite, &human::time(it.expires_at), id, email, link];
+            cells.map(|cell| as_text(cell).into())
+        };
         self.write(invites.iter().map(row))
             .context("the devices are added; for their invites, repeat this with another --invites FILE")?;
         let count = human::count(invites.len(), "invite");
@@ -107,10 +114,14 @@ impl File {
     /// An earlier file may hold another list's invites, so those that still work stay. Only the authority's clock says which.
     fn drop_dead(&self, text: &mut String, context: &Context) -> Result<()> {
         let Ok(mut sheet) = csv::Reader::from_path(&self.0) else { return Ok(()) };
-        let Ok(rows) = sheet.deserialize().collect::<Result<Vec<[String; 3]>, _>>() else { return Ok(()) };
+        let padded =
+            |row: csv::StringRecord| std::array::from_fn(|at| row.get(at).unwrap_or_default().to_owned());
+        let Ok(rows) = sheet.records().map(|row| row.map(padded)).collect::<Result<Vec<Row>, _>>() else {
+            return Ok(());
+        };
         let Ok(status) = context.admin()?.status() else { return Ok(()) };
         let now = jiff::Timestamp::from_millisecond(status.time.early.0.try_into()?)?;
-        let is_dead = |[.., end]: &[String; 3]| parse_date(end, None).is_ok_and(|end| end <= now);
+        let is_dead = |[_, _, end, ..]: &Row| parse_date(end, None).is_ok_and(|end| end <= now);
         let (dead, live): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_dead);
         if !dead.is_empty() {
             self.write(live.into_iter())?;
@@ -123,7 +134,7 @@ impl File {
         Ok(())
     }
 
-    fn write(&self, rows: impl Iterator<Item = [String; 3]>) -> Result<()> {
+    fn write(&self, rows: impl Iterator<Item = Row>) -> Result<()> {
         let mut sheet = csv::Writer::from_writer(Vec::new());
         sheet.write_record(HEADINGS)?;
         rows.into_iter().try_for_each(|row| sheet.write_record(row))?;

@@ -179,7 +179,12 @@ pub(super) fn with_consent<T>(
         if let Some(objection) = &changed.objection {
             context.out.note(text);
             bail!("nothing was changed, since {objection}");
-        } else if changed.left + changed.edges.ended + changed.edges.left_open * changed.kept_out == 0 {
+        } else if changed.left
+            + changed.revoked
+            + changed.edges.ended
+            + changed.edges.left_open * changed.kept_out
+            == 0
+        {
             return Ok(());
         }
         context.out.note(text);

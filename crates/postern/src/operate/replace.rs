@@ -124,7 +124,7 @@ fn one(
         );
     }
     let status = revocation::follow_number(&mut admin, revocation, context)?;
-    let DeviceInvite { name, id, invite: text, expires_at } = &invite;
+    let DeviceInvite { name, id, invite: text, expires_at, .. } = &invite;
     let replaced = json!({
         "name": name, "id": id, "invite": text, "expires_at": expires_at, "grants": grants,
         "suspended": suspended, "sent": fate_of_sent(is_broken && !was_cut_off), "waiting": "dropped",

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use postern_admin::{DevicesAdded, EarlierRun, PeopleMatched, utc_date};
-use postern_operator::Client;
-use postern_operator::sheet::{Mapping, Problems, Roster};
+use postern_admin::{DeviceInvite, DevicesAdded, EarlierRun, PeopleMatched, utc_date};
+use postern_operator::sheet::{Addresses, Mapping, Problems, Roster};
+use postern_operator::{AppAddress, Client};
 use serde_json::{Value, json};
 
 use super::invites::{self, Life};
@@ -33,6 +33,9 @@ pub(crate) struct RosterFile {
     /// Where the invites go, readable by you alone [default: NAME.invites.csv beside the file]
     #[arg(long, value_name = "FILE")]
     invites: Option<PathBuf>,
+    /// Give each invite a link to the web app at this address
+    #[arg(long, value_name = "URL")]
+    app: Option<AppAddress>,
     #[command(flatten)]
     pub(super) life: Life,
 }
@@ -59,6 +62,11 @@ impl RosterFile {
             context.out.hint(format!("Reading {}.", columns.collect::<Vec<_>>().join(", ")));
         }
         take(roster).map_err(bad)
+    }
+
+    pub(super) fn address(&self, invites: &mut [DeviceInvite], addresses: &Addresses) {
+        addresses.add_to(invites);
+        self.app.iter().for_each(|app| app.add_to(invites));
     }
 
     /// Fails before anything is changed if the invites could not go there.

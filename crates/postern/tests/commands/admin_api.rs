@@ -311,3 +311,28 @@ fn a_repeat_whose_first_try_still_holds_is_answered_and_changes_nothing() {
     }
     assert!(refused.is_empty(), "{refused:#?}");
 }
+
+#[test]
+fn a_directory_adds_a_server_and_syncs_with_defaults_and_links() {
+    let desk = Desk::with_devices(&[]);
+    let api = Api::at(&desk, "");
+    let server = json!({"name": "hq", "mission": "base", "server": true});
+    for _ in 0..2 {
+        assert_eq!(api.call("first", Some("one"), "devices", server.clone()).0, 200);
+    }
+    assert_eq!(api.get("devices/hq")["device"]["is_server"], true);
+    let csv = "name,mission,employee id,email\nana,ridge,E1,ana@example.org\n";
+    let sync = json!({"csv": csv, "default_leads": ["hq"], "app": "https://app.example/", "revoke_after_ms": 86_400_000});
+    let synced = api.ok("roster/sync", sync);
+    assert_eq!(
+        [&synced["housekeeping"]["spared"], &synced["housekeeping"]["founded"]],
+        [&json!(["hq"]), &json!(["ridge"])]
+    );
+    let invite = &synced["invites"][0];
+    let link = format!("https://app.example/#{}", text(&invite["invite"]));
+    assert_eq!(["person", "email", "link"].map(|it| text(&invite[it])), ["E1", "ana@example.org", &link]);
+    assert_eq!(api.get("missions/ridge")["talk"], "leads");
+    api.ok("servers", json!({"devices": ["hq"], "server": false}));
+    api.fails("first", "roster/sync", json!({"csv": csv, "default_leads": ["hq"]}), (409, "refused"));
+    api.fails("first", "devices/ana/rename", json!({"new_name": "hq"}), (409, "refused"));
+}

@@ -410,3 +410,38 @@ fn a_grant_whose_row_has_ended_by_the_mapping_is_withdrawn() {
     assert_eq!(desk.json("grant sync grants.csv --mapping grants.toml --yes")["withdrawn"], 1);
     assert_eq!(desk.collect("b"), [""; 0]);
 }
+
+#[test]
+fn a_nightly_sync_spares_the_desk_leads_new_missions_and_ends_with_a_leavers_phone_revoked() {
+    let desk = Desk::with_devices(&[]);
+    desk.join("hq", &desk.json("device add hq --mission base --server"));
+    desk.json("device add radio --mission base");
+    desk.write("map.toml", "rename-by-id = true\n");
+    let job = "device sync roster.csv --mapping map.toml --default-lead hq --app https://app.example/ --yes";
+    let head = "name,mission,employee id,email\n";
+    desk.write("roster.csv", format!("{head}ana,ridge,E1,ana@example.org\nben,ridge,E2,=ben@example.org\n"));
+    desk.run(job).exits(0).says("spared as servers: hq").says("postern device mark-server radio");
+    assert!(desk.json("status")["problems"].to_string().contains("never_listed"));
+    desk.run("device mark-server radio").exits(0).says("joins");
+    let invites = desk.read("roster.invites.csv");
+    let rows = Vec::from_iter(invites.lines().map(|line| line.split(',').collect::<Vec<_>>()));
+    assert_eq!(rows[0][3..], ["id", "email", "link"]);
+    assert_eq!(rows[1][3..], ["E1", "ana@example.org", &format!("https://app.example/#{}", rows[1][1])]);
+    assert_eq!(rows[2][4], "'=ben@example.org");
+    [("ana", 1), ("ben", 2)]
+        .into_iter()
+        .for_each(|(home, at)| desk.join(home, &json!({"invite": rows[at][1]})));
+
+    desk.write("roster.csv", format!("{head}Eva Berg,harbour,E1,eva@example.org\n"));
+    assert_eq!(desk.json(job)["housekeeping"]["founded"], json!(["harbour"]));
+    desk.send("ana", "hq", "sos");
+    assert_eq!(desk.collect("hq"), ["sos"]);
+    desk.json("device rename ana Eva");
+    assert_eq!(desk.json("device show Eva")["device"]["name"], "ana");
+
+    let revoking = "device sync roster.csv --revoke-after 1s";
+    eventually("his time is up", || desk.json(&format!("{revoking} --dry-run"))["revoked"] == 1);
+    desk.run(revoking).exits(2).says("REVOKED for good: ben");
+    assert_eq!(desk.json(&format!("{revoking} --yes"))["state"], "committed");
+    desk.run("--home ben recv").exits(1).says("revoked");
+}

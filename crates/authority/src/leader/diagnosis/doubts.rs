@@ -3,7 +3,7 @@
 use postern_admin::{Problem, utc_date};
 use postern_wire::{Time, pb};
 
-use super::naming::some;
+use super::naming::{some, whose_roster};
 use crate::leader::wording::{argument, problem};
 use crate::state::{Doubt, State};
 
@@ -51,10 +51,7 @@ fn roster(
     state: &State,
     pb::RosterFaultDossier { missions, fault, is_refused, since }: &pb::RosterFaultDossier,
 ) -> Problem {
-    let whose = match missions.is_empty() {
-        true => String::new(),
-        false => format!(" of {}", some(missions.iter().map(|it| argument(it)).collect())),
-    };
+    let whose = whose_roster(missions);
     let (code, fate) = match is_refused {
         true => ("roster_refused", "was refused, so whoever it only leaves out may still get mail"),
         false => ("roster_rows_kept_out", "went in without some rows, whose people miss their orders"),

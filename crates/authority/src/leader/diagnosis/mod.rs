@@ -15,6 +15,7 @@ mod naming;
 mod network;
 mod relays;
 pub(super) mod restoring;
+mod rosters;
 mod second_failure;
 mod silence;
 mod stuck_work;
@@ -128,6 +129,7 @@ pub(super) fn diagnose(view: View) -> Findings {
     notes.extend(second_failure::lately_restarting(view));
     notes.extend(second_failure::few_relays(view));
     notes.extend(ends::coming(view));
+    rosters::add(view, &mut problems, &mut notes);
     let diagnosis =
         verdict::judge(view, &survey, &conditions, (&authority, are_nodes_sound), problems.is_empty());
     Findings { diagnosis, problems, notes, authority, survey, conditions }

@@ -42,7 +42,7 @@ impl Leavings<'_> {
     }
 
     /// The part on record that a leaver had until the roster left it out.
-    fn part_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> Part {
+    pub(crate) fn part_until_unlisted(self, device: DeviceIndex, mission: MissionTag) -> Part {
         let leavings = if self.is_leaver(device) { self.of(device) } else { BTreeMap::new() };
         match leavings
             .get(&mission)

@@ -41,6 +41,7 @@ mod restrict;
 mod rules;
 mod suspensions;
 mod sync_dates;
+mod unmade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

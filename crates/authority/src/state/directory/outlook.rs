@@ -21,6 +21,7 @@ pub(crate) struct Outlook {
     /// Also the leavings of those who were no members.
     pub(super) leavings: BTreeSet<(DeviceIndex, MissionIndex)>,
     pub(super) rules: BTreeMap<MissionIndex, Rule>,
+    pub(super) unmade: super::unmade::Unmade,
     pub(super) fills: BTreeMap<MissionIndex, Fill>,
     zones: BTreeMap<DeviceIndex, Arc<str>>,
     /// The request says anew why filled missions are to take these in. See [`Bar::UntilReadmitted`].
@@ -55,6 +56,7 @@ impl Outlook {
             halfway: BTreeSet::new(),
             leavings: BTreeSet::new(),
             rules: BTreeMap::new(),
+            unmade: super::unmade::Unmade::NONE,
             fills: BTreeMap::new(),
             zones: BTreeMap::new(),
             readmitted: BTreeSet::new(),
@@ -78,7 +80,7 @@ impl Outlook {
 
     /// After all of the change but its moves, which are for [`Self::enter`].
     ///
-    /// A mission that is yet to be made has either no rule or no member, so it is left out. So is who makes the change.
+    /// It leaves out who makes the change.
     pub(crate) fn after(directory: &Directory, change: &Rearrangement) -> Self {
         let (missions, devices) = (directory.missions(), directory.devices());
         let rules = change.rules.iter().filter_map(|(name, rule)| Some((missions.by_name(name)?, *rule)));
@@ -91,6 +93,7 @@ impl Outlook {
         let mut this = Self {
             fills: rules.keys().filter_map(|it| Some((*it, change.fill_of(&missions[*it].name)?))).collect(),
             rules,
+            unmade: super::unmade::Unmade::among(directory, &change.rules),
             sets_talk,
             anew: change.anew.iter().filter_map(|name| missions.by_name(name)).collect(),
             leavers: change.leavers.iter().map(|leaver| (devices.holder(*leaver), true)).collect(),
@@ -128,6 +131,7 @@ impl Outlook {
             }
             let Some(mission) = missions.by_name(mission) else {
                 is_arriving |= *part != Part::Outsider;
+                self.unmade.enter(device, mission, *part);
                 continue;
             };
             part.enter(own, mission, Issue { by: UNKNOWN_OPERATOR, at: Time(0) });

@@ -56,7 +56,7 @@ pub(super) enum Shift {
 impl Outlook {
     /// Whether any rule speaks for the grant's edge, though its mission may be over.
     pub(crate) fn permits(&self, directory: &Directory, grant: &Grant) -> bool {
-        self.permitting(directory, grant).next().is_some()
+        self.permitting(directory, grant).next().is_some() || self.unmade.permits(directory, grant)
     }
 
     /// The missions of those rules.
@@ -82,6 +82,9 @@ impl Outlook {
         let has_leaver = [grant.sender, grant.recipient].iter().any(|end| self.is_leaver(directory, *end));
         let permitted_until = if has_leaver {
             Some(Time(0))
+        } else if self.unmade.permits(directory, grant) {
+            let is_held = directory.holds().on(grant.id).is_some() && directory.edges().is_standing(index);
+            return is_held.then_some(Shift::Reopen);
         } else {
             self.overhang(directory, index).or_else(|| self.final_limit(directory, index))
         };

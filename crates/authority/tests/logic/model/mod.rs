@@ -8,6 +8,7 @@ mod filled;
 mod gates;
 mod memory;
 mod missions;
+mod month;
 mod network;
 mod rules;
 
@@ -158,8 +159,8 @@ fn play_on(mut network: Network, mut dice: Dice, story: &mut String) {
     }
 }
 
-fn seeds() -> Range<u64> {
-    let Ok(range) = std::env::var("POSTERN_MODEL_SEEDS") else { return QUICK_SEEDS };
+fn seeds(quick: Range<u64>) -> Range<u64> {
+    let Ok(range) = std::env::var("POSTERN_MODEL_SEEDS") else { return quick };
     let (from, to) = range.split_once("..").expect("POSTERN_MODEL_SEEDS is FROM..TO");
     from.parse().unwrap()..to.parse().unwrap()
 }
@@ -246,16 +247,20 @@ fn the_models_checks_hold_for_a_term_that_is_extended_again_and_again() {
 }
 
 fn play_seeds(play: fn(u64, &mut String)) {
+    play_range(seeds(QUICK_SEEDS), play);
+}
+
+fn play_range(seeds: Range<u64>, play: fn(u64, &mut String)) {
     let failure = |seed| {
         let mut story = String::new();
         let panic = catch_unwind(AssertUnwindSafe(|| play(seed, &mut story))).err()?;
         let message = panic.downcast_ref::<String>().map_or("see above", String::as_str);
         Some((story.lines().count(), format!("seed {seed}:{story}\n{message}")))
     };
-    let failures: Vec<_> = seeds().into_par_iter().filter_map(failure).collect();
+    let failures: Vec<_> = seeds.clone().into_par_iter().filter_map(failure).collect();
     if let Some((_, shortest)) = failures.iter().min() {
         let all: Vec<_> = failures.iter().filter_map(|(_, story)| story.split(':').next()).collect();
-        panic!("of the seeds {:?}, these disagree: {}. The shortest is {shortest}", seeds(), all.join(", "));
+        panic!("of the seeds {seeds:?}, these disagree: {}. The shortest is {shortest}", all.join(", "));
     }
 }
 

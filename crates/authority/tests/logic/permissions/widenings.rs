@@ -29,6 +29,8 @@ fn reach(request: &Request) -> Reach {
         | ReplaceDevice { .. }
         | ReplaceRevoked { .. }
         | IdentifyDevice { .. }
+        | RenamePerson { .. }
+        | MarkServers(_)
         | SetMissions(_)
         | ChangeMembers(_)
         | SyncRoster(_)
@@ -79,7 +81,7 @@ fn reach(request: &Request) -> Reach {
 }
 
 /// Those of the first arm.
-const WIDENING_REQUESTS: usize = 13;
+const WIDENING_REQUESTS: usize = 15;
 
 /// What a theft opens.
 enum Opening {
@@ -90,6 +92,7 @@ enum Opening {
     Orders(&'static str),
     Phone(&'static str),
     Id(&'static str),
+    Server(&'static str),
 }
 
 /// Prepares the network, and returns the thief's request.
@@ -117,7 +120,15 @@ fn in_south() -> DeviceRow {
 const ALL: [(&str, &str, bool); 3] =
     [("hq", "ridge", false), ("ben", "ridge", false), ("ana", "ridge", false)];
 
-const THEFTS: [(&str, Theft); 24] = [
+const THEFTS: [(&str, Theft); 26] = [
+    ("a person's new name", |rig, _| {
+        rig.obey(Request::IdentifyDevice { name: "ana".into(), id: "E100".into() });
+        (Request::RenamePerson { name: "ana".into(), new_name: "eve".into() }, Opening::Id("ana"))
+    }),
+    ("a server's mark", |_, _| {
+        let mark = MarkServers { names: vec!["ana".into()], are_servers: true, dry_run: false };
+        (Request::MarkServers(mark), Opening::Server("ana"))
+    }),
     ("a new device", |_, _| (Request::AddDevices(device_rows("ridge", &["eve"])), Opening::Phone("eve"))),
     ("a new invite", |_, _| {
         (Request::Reinvite { name: "ana".into(), invite_valid_ms: None }, Opening::Phone("ana"))
@@ -219,6 +230,7 @@ impl Opening {
             Self::Orders(mission) => Self::Mail(rig.admitted_order("hq", "ana", mission)).probe(rig),
             Self::Phone(name) => Box::new(move |rig| rig.show(name).device.revocation.is_none()),
             Self::Id(name) => Box::new(move |rig| rig.show(name).device.person.is_some()),
+            Self::Server(name) => Box::new(move |rig| rig.show(name).device.is_server),
         }
     }
 }
@@ -232,8 +244,8 @@ fn issued_by_closes_whatever_any_request_has_opened() {
         let mut rig = ridge();
         let key = rig.lose_key();
         let (request, opening) = theft(&mut rig, key);
-        // An id opens nothing before the next roster, and only a revocation takes it away.
-        if matches!((&opening, action), (Opening::Id(_), Action::Suspend)) {
+        // An id or a mark opens nothing before the next roster, and only a revocation takes it away.
+        if matches!((&opening, action), (Opening::Id(_) | Opening::Server(_), Action::Suspend)) {
             continue;
         }
         tried.extend((reach(&request) == Reach::Permission).then(|| discriminant(&request)));

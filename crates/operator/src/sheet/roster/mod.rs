@@ -1,5 +1,6 @@
 //! Rosters: as written for Postern, with a row for each membership, or as an HR system exports its people.
 
+mod addresses;
 mod leaving;
 mod missions;
 mod people;
@@ -12,6 +13,7 @@ use postern_admin::{DeviceRow, LastCell, RosterRow};
 use postern_names::{id_key, is_same_name, lowercase, name_key};
 use postern_wire::Hash;
 
+pub use self::addresses::Addresses;
 pub(super) use self::leaving::may_hold_leavers;
 pub use self::refused::sure_leavers;
 use super::columns::{PLACES, Sheet};
@@ -49,6 +51,7 @@ pub struct Roster {
     pub ends_abruptly: bool,
     /// The columns that were read under other names than their own, each with its heading.
     pub columns: Vec<(&'static str, String)>,
+    pub addresses: Addresses,
 }
 
 impl Roster {
@@ -79,6 +82,7 @@ struct Listed {
     id: String,
     missions: String,
     zone: String,
+    email: String,
     leads: Option<bool>,
     /// She is in no mission.
     has_left: bool,
@@ -116,6 +120,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
     let has_only_names = !has_ids || (may_count_rows && counts_rows(&listed));
     let listed =
         people::tell_apart(reader.without_earlier_posts(listed)?, |one, other| reader.doubt(one, other))?;
+    let addresses = Addresses::of(&listed);
     let mut rows = without_repeats(
         reader.memberships(listed, may_count_rows)?,
         |row| (row.device.line, (person_key(&row.device), name_key(&row.device.mission).into_owned())),
@@ -140,7 +145,7 @@ pub fn read_roster(bytes: &[u8], reading: &Reading) -> Result<Roster, Problems> 
         };
     }
     let ends_abruptly = last_cell == Some(Field::Mission);
-    Ok(Roster { rows, ends_abruptly, columns: reader.columns() })
+    Ok(Roster { rows, ends_abruptly, columns: reader.columns(), addresses })
 }
 
 /// Only the authority knows whether two spellings beyond upper and lower case are twins from release 0.1.0.
@@ -239,7 +244,9 @@ impl<'a> Reader<'a> {
             }
             listed.missions =
                 filled(&[sheet.heading(Field::Mission)], missions).map_err(|fault| fault + advice)?;
-            listed.zone = cell(Field::Zone).to_lowercase();
+            let office = cell(Field::Zone);
+            listed.zone = sheet.mapping.zones.get(office).map_or(office, String::as_str).to_lowercase();
+            cell(Field::Email).clone_into(&mut listed.email);
             listed.leads = sheet.first(Field::Lead).map(|_| self.leads(cell(Field::Lead))).transpose()?;
         }
         Ok(listed)
@@ -272,13 +279,16 @@ impl<'a> Reader<'a> {
     }
 
     fn leads(&self, cell: &str) -> Result<bool, String> {
+        let titles = &self.sheet.mapping.leads;
         match &*name_key(cell) {
+            _ if !titles.is_empty() => Ok(titles.get(cell) == Some(&true)),
             "lead" => Ok(true),
             "" | "-" | "member" => Ok(false),
             key => yes_or_no(key).ok_or_else(|| {
                 let heading = self.sheet.heading(Field::Lead);
                 format!(
-                    "{heading:?} holds {cell:?}: write yes or no, or pass --column lead= to leave it unread"
+                    "{heading:?} holds {cell:?}: write yes or no, or pass --column lead= to leave it unread. \
+                     If it holds job titles, add a line such as `lead.\"Team Leader\" = \"yes\"` to the mapping"
                 )
             }),
         }
@@ -310,6 +320,7 @@ impl<'a> Reader<'a> {
                     columns: if row.says_left { self.hashes(&row.speaking) } else { Vec::new() },
                     has_row_number: may_count_rows && row.number().is_some(),
                     is_vouched_for: self.reading.has_same_people,
+                    has_lifelong_id: self.sheet.mapping.renames_by_id,
                     lacks_status: needs_status && !row.has_status,
                     hired_at: row.hired.map(authority_time),
                     ..Default::default()

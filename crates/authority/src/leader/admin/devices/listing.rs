@@ -51,6 +51,7 @@ fn device_info(state: &State, pending: &Pending, index: DeviceIndex, now: Time) 
         id: device.id,
         person: state.people.of(&device.name).map(|it| it.id.clone()),
         listed_as: state.people.of(&device.name).map(|it| it.listed_as.clone()),
+        is_server: state.is_server(index),
         mission: directory.missions().names_of(index).chain(being_left).next().unwrap_or_default().to_owned(),
         missions: memberships(state, pending, index),
         zone: device.zone.to_string(),

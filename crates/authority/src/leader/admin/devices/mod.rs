@@ -159,6 +159,9 @@ pub(super) fn invite(call: &Call, device: &Device) -> Option<DeviceInvite> {
         id: device.id,
         invite: invite.to_text(),
         expires_at: device.invite_expiry,
+        person: state.people.of(&device.name).map(|it| it.id.clone()),
+        email: None,
+        link: None,
     })
 }
 
@@ -187,7 +190,7 @@ pub(super) fn add(call: &mut Call, mut rows: DeviceRows, add: AddDevices) -> Out
         new_missions::check_of_joiners(call.state(), &newcomers.devices, meant)?;
     }
     if add.corrects_nothing {
-        people.invites = Default::default();
+        people.forget_known();
     }
     let invite_expiry = invite_expiry(call, add.invite_valid_ms)?;
     let (new, corrected) = (&newcomers.devices, corrected.len());

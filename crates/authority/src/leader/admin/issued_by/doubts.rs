@@ -2,6 +2,7 @@
 
 use super::given_up;
 use crate::leader::admin::session::check;
+use crate::leader::wording::argument;
 use crate::state::released::zones;
 use crate::state::{Detail, GIVEN_UP, Record, State, Suspects, Verb};
 
@@ -37,4 +38,12 @@ pub(super) fn of(state: &State, suspects: &Suspects) -> Vec<String> {
         )
     });
     steps.chain(given_up).chain(zones).collect()
+}
+
+/// A mark cannot be suspended. `revoke --issued-by` takes it away.
+pub(super) fn of_server(name: &str) -> String {
+    format!(
+        "it has marked {name:?} as a server, which rosters spare: if that is a person's phone, run `postern device unmark-server {}`",
+        argument(name)
+    )
 }

@@ -34,6 +34,8 @@ pub(super) struct Touched {
     resumptions: Resumptions,
     /// The devices whose ids the key has given. A leaver's phone with a member's id would come in with the next roster.
     ids: Vec<String>,
+    /// The devices that the key has marked as servers. No roster would take a leaver's phone out with that mark.
+    servers: Vec<String>,
     pub doubts: Vec<String>,
 }
 
@@ -54,9 +56,17 @@ impl Touched {
             _ => None,
         });
         let cuts_off = action != Action::Resume && selection.issued_by.is_some();
+        let marked =
+            cuts_off.then(|| state.servers()).into_iter().flatten().filter(|it| suspects.include(&it.1));
+        let mut servers = Vec::from_iter(marked.map(|(name, _)| name.to_owned()));
+        let mut doubts = if cuts_off { doubts::of(state, &suspects) } else { Vec::new() };
+        if action == Action::Suspend {
+            doubts.extend(servers.drain(..).map(|name| doubts::of_server(&name)));
+        }
         Self {
             edges,
-            doubts: if cuts_off { doubts::of(state, &suspects) } else { Vec::new() },
+            servers,
+            doubts,
             undoing: Undoing::of(state, &suspects, action),
             releases: Releases::of(state, &suspects, action),
             resumptions: Resumptions::of(
@@ -74,6 +84,7 @@ impl Touched {
     pub(super) fn describe(&self, call: &Call) -> Vec<String> {
         let mut lines = self.undoing.describe(call.state());
         lines.extend(self.ids.iter().map(|name| format!("{name} has no id")));
+        lines.extend(self.servers.iter().map(|name| format!("{name} is no server")));
         lines.extend(self.resumptions.describe(call.state()).chain(self.releases.describe(call.state())));
         lines
     }
@@ -111,6 +122,7 @@ pub(super) struct Restricting {
     reason: String,
     measures: Vec<pb::Measure>,
     ids: Vec<String>,
+    servers: Vec<String>,
     zone_authors: Vec<Proto<pb::AuthorDossier>>,
     edges: Vec<GrantIndex>,
     missions: RuleParts,
@@ -124,7 +136,7 @@ impl Restricting {
         Restrict { request, action, selection, reason, .. }: Restrict,
         subject: String,
         mut measures: Vec<pb::Measure>,
-        Touched { edges, undoing, releases, resumptions, ids, .. }: Touched,
+        Touched { edges, undoing, releases, resumptions, ids, servers, .. }: Touched,
     ) -> Self {
         let state = call.state();
         measures.extend(resumptions.suspensions(state).chain(releases.withdrawals()));
@@ -151,6 +163,7 @@ impl Restricting {
             reason,
             measures,
             ids,
+            servers,
             zone_authors,
             edges: edges.all,
             missions,
@@ -220,6 +233,10 @@ impl Job for Restricting {
             let people =
                 self.ids.drain(..).map(|device| Proto(PersonDossier { device, ..Default::default() }));
             changes.push(Change::Identify { people: people.collect(), overrules: true, issue: call.issue() });
+        }
+        if !self.servers.is_empty() {
+            changes.push(call.line(Verb::UnmarkServer, self.servers.join(", ")).because(reason).into());
+            changes.push(Change::MarkServers(std::mem::take(&mut self.servers), None));
         }
         if self.action != Action::Revoke {
             let edges = Selected::of_grants(edges.into_iter().collect());

@@ -335,9 +335,9 @@ pub(super) fn change_members(call: &mut Call, change: ChangeMembers, ahead: Ahea
     let qualify = |error| ahead.qualify(state, (&devices, leave.as_deref().filter(|_| !is_leaving)), error);
     faults.into_result().map_err(qualify)?;
     rules::check_sizes(state, sizes(&regroupings)).map_err(qualify)?;
-    summarize_named(
+    summarize_with(
         call,
-        (regroupings, devices.iter().copied().collect()),
+        (regroupings, Rearrangement { named: devices.iter().copied().collect(), ..Default::default() }),
         Counting::of_request(dry_run),
         move |call, regroupings, mut summary, forecast| {
             summary.passed_over = passed_over;
@@ -406,20 +406,20 @@ pub(crate) fn summarize(
     counting: Counting,
     then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
-    summarize_named(call, (regroupings, Vec::new()), counting, then)
+    summarize_with(call, (regroupings, Rearrangement::default()), counting, then)
 }
 
-/// With [`Rearrangement::named`].
-fn summarize_named(
+/// With what else the request changes.
+pub(crate) fn summarize_with(
     call: &mut Call,
-    (regroupings, named): (Vec<Regrouping>, Vec<DeviceIndex>),
+    (regroupings, change): (Vec<Regrouping>, Rearrangement),
     counting: Counting,
     then: impl FnOnce(&mut Call, Vec<Regrouping>, MembersChanged, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
     in_steps(
         call,
         (regroupings, REGROUPINGS_A_STEP),
-        Sums { change: Rearrangement { named, ..Default::default() }, ..Default::default() },
+        Sums { change, ..Default::default() },
         Sums::add,
         move |call, regroupings, sums| {
             let Sums { mut summary, first, new_missions, change } = sums;

@@ -58,7 +58,8 @@ pub(crate) fn forecast(
     then: impl FnOnce(&mut Call, Forecast) -> Outcome + Send + 'static,
 ) -> Outcome {
     let difference = Difference::begin(&call.state().directory, &change, call.time().early);
-    let (has_rules, counts_bundles) = (!change.rules.is_empty(), counting != Counting::Meanwhile);
+    let has_rules = !change.rules.is_empty() && counting != Counting::ForRoster;
+    let counts_bundles = counting != Counting::Meanwhile;
     let mut work = Some((difference, Carriers::default(), change, then));
     repeat(move |call| {
         let directory = &call.state().directory;

@@ -1,6 +1,6 @@
 //! What an import and a sync both do for the people whom they list, besides missions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{DeviceRow, DevicesAdded, Error, RowError};
 use postern_wire::Time;
@@ -8,6 +8,7 @@ use postern_wire::Time;
 use super::dead_invites::DeadInvites;
 use super::leaver_notes::LeaverNotes;
 use super::people::{self, People};
+use super::servers;
 use crate::leader::admin::session::call::{Call, Outcome};
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
@@ -19,7 +20,11 @@ pub(crate) struct ListedPeople {
     pub notes: LeaverNotes,
     /// The phones that a row would have given a mission on a guess, each with those missions.
     pub unproven_movers: BTreeMap<DeviceIndex, Vec<String>>,
-    pub invites: DeadInvites,
+    /// The phones of all rows that are kept out.
+    pub kept_out: BTreeSet<DeviceIndex>,
+    invites: DeadInvites,
+    /// Devices that were added by name, and that no roster has listed before.
+    first_listed: Vec<DeviceIndex>,
 }
 
 impl ListedPeople {
@@ -33,6 +38,7 @@ impl ListedPeople {
         may_return: bool,
     ) -> Result<Option<DeviceIndex>, Error> {
         let known = self.people.place(call, row)?;
+        self.first_listed.extend(known.filter(|it| call.state().is_never_listed(*it)));
         let doubt = known.filter(|_| may_return).and_then(|it| {
             people::doubt_of_return(call.state(), row, it, call.time().early).or_else(|| {
                 people::doubt_of_move(call.state(), row, it)
@@ -44,12 +50,18 @@ impl ListedPeople {
             if kept_out.last().is_none_or(|last| last.line != line) {
                 check::push_listed(kept_out, || RowError::new(line, message));
             }
-            row.has_left = true;
+            self.kept_out.extend(known);
+            (row.has_left, row.columns) = (true, Vec::new());
         } else if may_return {
             self.notes.take(call.state(), row);
         }
         known.into_iter().filter(|_| !row.has_left).for_each(|it| self.invites.note(call, scope, it));
         Ok(known)
+    }
+
+    /// For rows that come from no roster.
+    pub(crate) fn forget_known(&mut self) {
+        (self.invites, self.first_listed) = Default::default();
     }
 
     pub(crate) fn summary(&self) -> DevicesAdded {
@@ -69,6 +81,7 @@ impl ListedPeople {
         then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
     ) -> Outcome {
         let renew = move |call: &mut Call| self.invites.renew(call, (action, invite_expiry), then);
-        self.people.log(call, action, move |call| self.notes.log(call, renew))
+        let note = move |call: &mut Call| servers::note_listed(call, self.first_listed, renew);
+        self.people.log(call, action, move |call| self.notes.log(call, note))
     }
 }

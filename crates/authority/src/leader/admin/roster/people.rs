@@ -33,6 +33,7 @@ pub(crate) const PEOPLE_AN_ENTRY: usize = 1_024;
 const HIRING_TIME: Duration = Duration::from_secs(60 * 24 * 3600);
 const ROW_NUMBER_ADVICE: &str = "if the column only counts the rows, pass --column id=, and if a person keeps that \
     number for good, --column id=HEADING; --same-people settles it for one run";
+const RENAME_BY_ID: &str = "If no id ever passes to another person, add `rename-by-id = true` to the mapping";
 
 /// What a row means.
 pub(crate) struct Meaning {
@@ -103,7 +104,8 @@ fn by_name<'a>(state: &'a State, row: &'a DeviceRow) -> Result<&'a str, Error> {
 /// Say that Ana Silva left ridge on Monday, and Tuesday's file lists that name there. Monday's file may have been
 /// wrong, or another Ana Silva may have been hired, and only an id or the operator can tell. Her mail stays held
 /// meanwhile. The other rows go in, since a refusal would keep in all who really left that night. Nothing is at stake
-/// once the phone that left is revoked, or if its invite has run out unused.
+/// once the phone that left is revoked, or if its invite has run out unused. But if a sync has revoked it, a return
+/// brings a new phone with the old one's explicit grants.
 pub(crate) fn doubt_of_return(
     state: &State,
     row: &DeviceRow,
@@ -122,6 +124,7 @@ pub(crate) fn doubt_of_return(
     let is_new_phone = left_at.is_some_and(|at| at < directory.dates().moment(phone.issue.at));
     let is_rehired = row.hired_at.zip(left_at).is_some_and(|(hired, left)| hired > left.at);
     let is_unused = phone.keys.is_none() && phone.invite_expiry < now;
+    let is_harmless = || (is_unused || phone.restriction.is_revoked()) && !state.is_revoked_as_leaver(known);
     if row.last_cell == Some(LastCell::Status) || row.lacks_status {
         let (cause, advice) = match row.lacks_status {
             true => ("this row's status is empty", "if that is right, pass --same-people"),
@@ -133,7 +136,7 @@ pub(crate) fn doubt_of_return(
             "{:?} has left, and the column that said so is missing or empty; if she is back, pass --same-people",
             phone.name
         ));
-    } else if is_proven(row) || is_new_phone || is_unused || phone.restriction.is_revoked() {
+    } else if is_proven(row) || is_new_phone || is_harmless() {
         return None;
     }
     let advice = if row.has_row_number {
@@ -253,10 +256,10 @@ fn check_renaming(state: &State, person: &Person, row: &DeviceRow) -> Result<(),
         return Ok(());
     } else if row.has_row_number {
         format!("another name; {ROW_NUMBER_ADVICE}")
-    } else if !stays(state, person, row) {
-        format!("another name and another mission; {advice}")
-    } else if has_nothing_in_common(listed_as, &row.name) {
-        format!("a wholly different name; {advice}")
+    } else if !row.has_lifelong_id && !stays(state, person, row) {
+        format!("another name and another mission; {advice}. {RENAME_BY_ID}")
+    } else if !row.has_lifelong_id && has_nothing_in_common(listed_as, &row.name) {
+        format!("a wholly different name; {advice}. {RENAME_BY_ID}")
     } else if !row.has_left && has_new_note(listed_as, &row.name) {
         format!("a note behind the name, which may say that she has left; {advice}")
     } else {
@@ -387,7 +390,7 @@ impl People {
     }
 }
 
-fn describe(Person { device, id, listed_as, .. }: &Person) -> String {
+pub(super) fn describe(Person { device, id, listed_as, .. }: &Person) -> String {
     if device == listed_as { format!("{device} is {id}") } else { format!("{device} is {id}, {listed_as}") }
 }
 

@@ -4,6 +4,7 @@
 //! From then on they count as leavers: a later row brings one back only if it would bring a leaver back.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use postern_admin::limits::{LISTED_MAX, REASON_BYTES_MAX};
 use postern_admin::{RefusedRoster, Response, Restricted, RowError};
@@ -40,7 +41,8 @@ pub(super) fn hold(
     let mut not_undone = Vec::from_iter(shared.iter().take(LISTED_MAX).map(|it| {
         format!("{} is in other missions too, so `postern mission leave` must take it out", devices[*it].name)
     }));
-    let population = devices.name_holders().filter(is_in).count();
+    let counts = |it: &DeviceIndex| leavers.binary_search(it).is_ok() || !state.is_server(*it);
+    let population = devices.name_holders().filter(is_in).filter(counts).count();
     let allowed = refused.leavers_max.unwrap_or(usual_leavers(population));
     if !new.is_empty() && (new.len() > allowed || leavers.len() == population) {
         not_undone.push(format!(
@@ -74,6 +76,7 @@ pub(super) struct Settlement {
     /// The held phones that it lists.
     pub staying: BTreeSet<DeviceIndex>,
     pub kept_out: Vec<RowError>,
+    pub next_within: Option<Duration>,
 }
 
 impl Settlement {
@@ -92,6 +95,9 @@ impl Settlement {
         });
         let first = self.kept_out.first().map(|it| format!("line {}: {}", it.line, it.message));
         let mut changes = replace_faults(call, &first.unwrap_or_default());
+        let syncs =
+            state.syncs_with(state.operators.missions(call.operator), call.issue().at, self.next_within);
+        changes.extend(syncs.map(|it| Change::NoteSyncs(Proto(it))));
         // A late repeat under its key is no new roster, and says nothing about one that was refused since.
         changes.retain(|_| !call.is_answered());
         changes.extend(order(
@@ -112,7 +118,12 @@ impl Settlement {
 
 /// For a roster that no other is to follow, as when the wrong file was given on a network that has no rosters.
 pub(crate) fn dismiss(call: &mut Call) -> Outcome {
-    let mut changes = replace_faults(call, "");
+    let (state, scope, mut changes) = (call.state(), Scope::of(call), replace_faults(call, ""));
+    let own = state.syncs_of(state.operators.missions(call.operator));
+    let expected = state.syncs().filter(|it| !scope.is_limited() || own == Some(*it));
+    changes.extend(expected.map(|it| {
+        Change::NoteSyncs(Proto(pb::SyncsDossier { missions: it.missions.clone(), ..Default::default() }))
+    }));
     changes.extend((!changes.is_empty()).then(|| call.audit(Verb::DismissRoster, "the last roster".into())));
     let finish = |call: &mut Call| call.confirm(|_| done(Response::Done));
     if changes.is_empty() { finish(call) } else { call.log(changes, finish) }
@@ -161,7 +172,7 @@ fn order(
     )
 }
 
-fn named(state: &State, devices: &[DeviceIndex]) -> Restricted {
+pub(super) fn named(state: &State, devices: &[DeviceIndex]) -> Restricted {
     let names = devices.iter().take(LISTED_MAX).map(|it| state.directory.devices()[*it].name.to_string());
     Restricted { devices: devices.len(), device_names: names.collect(), ..Default::default() }
 }

@@ -2,15 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-use postern_admin::limits::{FRAME_ROWS_MAX, ROWS_MAX};
-use postern_admin::{DevicesAdded, Error, RefusedRoster, Response, RosterRow, SyncRoster};
+use postern_admin::limits::{FRAME_ROWS_MAX, GRANT_VALIDITY_MAX, LISTED_MAX, ROWS_MAX};
+use postern_admin::{
+    DevicesAdded, Error, Housekeeping, RefusedRoster, Response, RosterRow, SyncRoster, Talk,
+};
 use postern_names::name_key;
 use postern_wire::Hash;
 
+use super::founding::{self, Founding};
 use super::listed::ListedPeople;
 use super::newcomers::{NewMissions, Newcomers};
+use super::overdue::{self, Phones};
 use super::refusal::{self, Settlement};
+use super::servers::names_of;
 use super::slips::Slips;
 use super::unusual::{self, Allowance, Effects};
 use super::{new_missions, people};
@@ -87,7 +93,9 @@ impl RosterRows {
         known: Option<DeviceIndex>,
     ) -> Result<(), Error> {
         if row.has_left {
-            self.said_to_have_left.extend(known);
+            // An export may have a server's account, in no department. Only a status or a last day takes it out.
+            let is_spared = |it: &DeviceIndex| row.columns.is_empty() && call.state().is_server(*it);
+            self.said_to_have_left.extend(known.filter(|it| !is_spared(it)));
             return Ok(());
         }
         let state = call.state();
@@ -168,6 +176,9 @@ struct Comparison {
     new_zones: usize,
     kept_in_doubt: Vec<String>,
     ahead: Option<Ahead>,
+    spared: Vec<DeviceIndex>,
+    phones: Phones,
+    founding: Founding,
 }
 
 /// What a sync had set out to do when it overtook a job.
@@ -184,6 +195,11 @@ impl Comparison {
         if !device.holds_name || (listed.is_none() && (!scope.shares(index) || is_joiner())) {
             return Ok(());
         }
+        let is_server = state.is_server(index) && !self.rows.said_to_have_left.contains(&index);
+        if is_server && listed.is_none() {
+            self.spared.push(index);
+            return Ok(());
+        }
         let wanted = listed.map_or(&[][..], |listed| &listed.missions);
         let missions = directory.missions();
         let grounds = |mission| state.grounds(index, mission);
@@ -192,7 +208,7 @@ impl Comparison {
         let lent = missions.filled().filter(|it| listed.is_some() && is_from_roster(*it));
         let own =
             missions.ordinary(index).chain(lent).filter(|it| scope.has(*it)).map(|it| &missions[it].name);
-        let dropped = own.filter(|name| wanted.iter().all(|(other, _)| other != *name));
+        let dropped = own.filter(|name| !is_server && wanted.iter().all(|(other, _)| other != *name));
         let dropped = dropped.map(|name| (name.clone(), Wanted::Out));
         // A file that says nothing of leads gives a leaver back the part that a file took from her.
         let as_before = |(mission, wanted): &(Arc<str>, Wanted)| {
@@ -226,7 +242,7 @@ impl Comparison {
                 (state.origin((index, mission), named.and(appointed)?) == Origin::Roster).then_some(false);
             Some(as_before(&(name.clone(), Wanted::In(leads))))
         };
-        let led = missions.filled().filter_map(named_part);
+        let led = missions.filled().filter(|_| !is_server).filter_map(named_part);
         let mut regrouping =
             Regrouping::of(state, index, dropped.chain(wanted.iter().map(as_before)).chain(led))?;
         let vouched = wanted.iter().filter_map(|(name, _)| missions.by_name(name));
@@ -269,11 +285,64 @@ impl Comparison {
         self.regroupings.extend((!regrouping.is_empty()).then_some(regrouping));
         Ok(())
     }
+
+    fn look_at_phone(
+        &mut self,
+        call: &Call,
+        scope: &Scope,
+        index: DeviceIndex,
+        revoke_after: Option<Duration>,
+    ) {
+        let (state, phone) = (call.state(), &call.state().directory.devices()[index]);
+        if !phone.holds_name || self.rows.people.kept_out.contains(&index) {
+            return;
+        }
+        if self.rows.known.contains_key(&phone.line) {
+            let is_back = state.is_revoked_as_leaver(index) && scope.may_invite(index);
+            self.phones.to_replace.extend(is_back.then_some(index));
+        } else if revoke_after.is_some_and(|it| overdue::is_overdue(state, index, it, call.time().early)) {
+            self.phones.overdue.extend(scope.may_revoke(index).then_some(index));
+        }
+    }
+
+    fn plan_founding(&mut self, state: &State, sync: &SyncRoster) -> Result<(), Error> {
+        let (mut leads, rows) = (founding::default_leads(state, &sync.policy)?, &self.rows);
+        leads.retain(|it| !rows.said_to_have_left.contains(it) && !state.directory.leavings().is_leaver(*it));
+        let Some(talk) = sync.policy.talk() else { return Ok(()) };
+        let known = rows.known.iter().map(|(line, listed)| (Some(*line), listed));
+        let all = known.chain(rows.joiners.values().map(|it| (None, it)));
+        let places = all.flat_map(|(line, listed)| listed.missions.iter().map(move |it| (line, it)));
+        self.founding = Founding::plan(state, (talk, &leads), places)?;
+        Ok(())
+    }
+
+    fn housekeeping(&self, state: &State, regroupings: &[Regrouping]) -> Housekeeping {
+        let first = |all: &[DeviceIndex]| names_of(state, all.iter().copied().take(LISTED_MAX));
+        let is_in_no_row = |it: &DeviceIndex| {
+            !self.rows.known.contains_key(&state.directory.devices()[*it].line)
+                && !self.rows.said_to_have_left.contains(it)
+        };
+        let unlisted = regroupings.iter().map(|it| it.device).filter(is_in_no_row);
+        let is_in_use = |it: &DeviceIndex| !state.directory.devices()[*it].restriction.is_revoked();
+        Housekeeping {
+            spared: first(&self.spared),
+            never_listed: first(&Vec::from_iter(
+                unlisted.filter(is_in_use).filter(|it| state.is_never_listed(*it)),
+            )),
+            founded: self.founding.missions().take(LISTED_MAX).map(ToString::to_string).collect(),
+            revoked: first(&self.phones.overdue),
+            new_phones: first(&self.phones.to_replace),
+        }
+    }
 }
 
 pub(crate) fn sync(call: &mut Call, mut rows: RosterRows, mut sync: SyncRoster) -> Outcome {
     rows.extend(call, std::mem::take(&mut sync.rows));
     check::reason(&sync.reason)?;
+    for millis in [sync.policy.revoke_after_ms, sync.policy.next_within_ms].into_iter().flatten() {
+        check::validity(millis, GRANT_VALIDITY_MAX)
+            .map_err(|_| check::bad_input("a time to wait must be over zero, and ten years at most"))?;
+    }
     check::row_count(rows.count)?;
     std::mem::take(&mut rows.faults).into_result()?;
     if rows.count == 0 {
@@ -300,7 +369,15 @@ fn compare_all(mut comparison: Comparison, mut sync: SyncRoster) -> Outcome {
         if devices.is_empty() {
             return review(call, std::mem::take(&mut comparison), std::mem::take(&mut sync));
         }
-        devices.into_iter().try_for_each(|device| comparison.compare(state, &scope, device))?;
+        for device in devices {
+            comparison.compare(state, &scope, device)?;
+            comparison.look_at_phone(
+                call,
+                &scope,
+                device,
+                sync.policy.revoke_after_ms.map(Duration::from_millis),
+            );
+        }
         call.go_on();
         Ok(Step::Wait)
     })
@@ -311,9 +388,11 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
     let joining = comparison.rows.joiners.values().flat_map(|joiner| &joiner.missions);
     let joining = joining.map(|(mission, wanted)| (mission, Part::Outsider, wanted.part(Part::Outsider)));
     rules::check_sizes(call.state(), members::sizes(&regroupings).chain(joining))?;
-    members::summarize(
+    comparison.plan_founding(call.state(), &sync)?;
+    let founded = comparison.founding.rearrangement(call);
+    members::summarize_with(
         call,
-        regroupings,
+        (regroupings, founded),
         Counting::ForRoster,
         move |call, regroupings, mut summary, forecast| {
             summary.kept_in_doubt = std::mem::take(&mut comparison.kept_in_doubt);
@@ -324,14 +403,12 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             let leavers = || unlisted().filter(|it| it.is_leaver || !it.parts.is_empty());
             summary.leavers = leavers().count();
             let listed = rows.known.values().chain(rows.joiners.values()).flat_map(|it| &it.missions);
-            let doubtful_missions = sync.meant_missions.as_ref().map(|meant| {
-                new_missions::in_doubt(
-                    call.state(),
-                    listed.map(|it| &*it.0),
-                    (&regroupings, &rows.people.unproven_movers),
-                    meant,
-                )
-            });
+            // Such a mission's members get their orders, and strangers whom a slip puts there get no edge to each other.
+            let are_led = !sync.policy.default_leads.is_empty()
+                && matches!(sync.policy.talk(), Some(Talk::Leads | Talk::Announce));
+            let movers = (if are_led { &[] } else { &regroupings[..] }, &rows.people.unproven_movers);
+            let doubtful_missions = (sync.meant_missions.as_ref())
+                .map(|meant| new_missions::in_doubt(call.state(), listed.map(|it| &*it.0), movers, meant));
             let effects = Effects {
                 population: *population,
                 leavers: summary.leavers,
@@ -358,7 +435,16 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             }
             let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
             summary.fingerprint = Hash::of(&[&summary.fingerprint.0, joiners.join("\n").as_bytes()]);
+            let Comparison { founding, phones: Phones { overdue, to_replace }, .. } = &comparison;
+            let mut besides = founding.describe(call.state());
+            besides.extend(overdue.iter().chain(to_replace).map(|it| devices[*it].id.to_string()));
+            if !besides.is_empty() {
+                summary.fingerprint = Hash::of(&[&summary.fingerprint.0, besides.join("\n").as_bytes()]);
+            }
+            summary.revoked = overdue.len();
+            summary.new_missions.retain(|_| sync.policy.talk().is_none());
             let mut added = DevicesAdded {
+                housekeeping: comparison.housekeeping(call.state(), &regroupings),
                 added: joiners.len(),
                 corrected: *new_zones,
                 unchanged: rows.known.len() + unlisted().count() - regroupings.len(),
@@ -376,8 +462,9 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                 return done(Response::DevicesAdded(added));
             }
             // A repeat finds nothing left to do, so it does nothing unseen.
-            let has_work = !regroupings.is_empty() || added.added > 0;
+            let has_work = !regroupings.is_empty() || added.added > 0 || !besides.is_empty();
             let lines = BTreeSet::from_iter(regroupings.iter().map(|it| devices[it.device].line));
+            let lines = &lines | &overdue.iter().map(|it| devices[*it].line).collect();
             match &comparison.ahead {
                 None => call.check_preview(sync.shown.filter(|_| has_work), added.members.fingerprint)?,
                 Some(ahead) if sync.shown.is_some() && !lines.is_subset(&ahead.lines) => {
@@ -391,7 +478,8 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             if call.is_ahead() {
                 return take_away_ahead(call, comparison.rows, regroupings, sync, Ahead { lines, added });
             }
-            carry_out(call, comparison, regroupings, sync, added)
+            std::mem::take(&mut comparison.founding)
+                .log(call, sync.reason.clone(), |call| carry_out(call, comparison, regroupings, sync, added))
         },
     )
 }
@@ -424,11 +512,14 @@ fn carry_out(
     let Comparison {
         rows: RosterRows { known, joiners, newcomers, people, read_after, staying, .. },
         ahead,
+        phones,
         ..
     } = comparison;
     added = ahead.map_or(added, |it| it.added);
     let kept_out = added.people.kept_out.clone();
-    let settlement = Settlement { read_after: read_after.unwrap_or_default(), staying, kept_out };
+    let next_within = sync.policy.next_within_ms.map(Duration::from_millis);
+    let settlement =
+        Settlement { read_after: read_after.unwrap_or_default(), staying, kept_out, next_within };
     let invite_expiry = invite_expiry(call, sync.invite_valid_ms)?;
     let only_roster = call.so_far.lane.as_mut().and_then(Place::take_roster);
     let (mut changed, deed): (Vec<_>, _) =
@@ -456,16 +547,22 @@ fn carry_out(
             rest.retain(|it| !it.parts.is_empty());
             changed.extend(rest.iter().map(|it| it.device));
             let listed = known.into_values().chain(joiners.into_values()).map(|listed| listed.name).collect();
+            changed.extend(&phones.to_replace);
+            let conclude = move |call: &mut Call, last: Option<u64>| {
+                drop(only_roster);
+                added.members.revocation =
+                    last.max(added.members.revocation).max(overdue::pending(call.state()));
+                let directory = &call.state().directory;
+                changed.iter_mut().for_each(|it| *it = directory.devices().holder(*it));
+                // All of them: an earlier attempt may have changed devices that are no longer listed.
+                let (partitions, rows) = (0..directory.partitions(), added.members.edges.ended);
+                rules::await_grants(call, changed, move |call| {
+                    call.spread(partitions, rows, |call| hand_out_invites(call, listed, added))
+                })
+            };
             members::log(call, rest, (deed.0, &deed.1), move |call, later| {
                 settlement.log(call, move |call, last| {
-                    drop(only_roster);
-                    added.members.revocation = revocation.or(later).max(added.members.revocation).max(last);
-                    // All of them: an earlier attempt may have changed devices that are no longer listed.
-                    let (partitions, rows) =
-                        (0..call.state().directory.partitions(), added.members.edges.ended);
-                    rules::await_grants(call, changed, move |call| {
-                        call.spread(partitions, rows, |call| hand_out_invites(call, listed, added))
-                    })
+                    phones.log(call, (invite_expiry, revocation.or(later).max(last)), conclude)
                 })
             })
         };

@@ -20,7 +20,7 @@ use crate::leader::admin::relays::write_off;
 use crate::leader::admin::report;
 use crate::leader::admin::restrict;
 use crate::leader::admin::restrict::revocations;
-use crate::leader::admin::roster::roster_sync;
+use crate::leader::admin::roster::{renaming, roster_sync, servers};
 use crate::leader::admin::status;
 use crate::leader::admin::upkeep;
 
@@ -82,6 +82,8 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::HoldLeavers(refused) => {
             roster_sync::hold_leavers(call, std::mem::take(&mut rows.roster), refused)
         }
+        Request::MarkServers(mark) => servers::mark(call, mark),
+        Request::RenamePerson { name, new_name } => renaming::rename(call, &name, new_name),
         Request::DismissRoster => crate::leader::admin::roster::refusal::dismiss(call),
         Request::RenewGrants(renew) => renew::renew(call, renew),
         Request::AddGrants(add) => grants::add(call, std::mem::take(&mut rows.grants), add),

@@ -38,9 +38,9 @@ pub(super) fn is_in_force(state: &State, now: Time, change: &Change) -> bool {
             (present, new) => present == new,
         },
         Change::SetAddress(id, address) => state.roster.relays[id].address == *address,
-        Change::Identify { people, .. } => {
-            people.iter().all(|Proto(new)| state.people.of(&new.device).is_some_and(|it| it.id == new.id))
-        }
+        Change::Identify { people, .. } => people.iter().all(|Proto(new)| {
+            state.people.of(&new.device).is_some_and(|it| it.id == new.id && it.listed_as == new.listed_as)
+        }),
         _ => false,
     }
 }

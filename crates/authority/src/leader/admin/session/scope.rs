@@ -46,7 +46,11 @@ pub(crate) fn check_request(call: &Call, request: &Request) -> Result<(), Error>
         Request::DeviceRows(rows) => scope.check_device_rows(rows),
         Request::AddDevices(add) => scope.check_device_rows(&add.rows),
         Request::RosterRows(rows) => scope.check_device_rows(rows.iter().map(|row| &row.device)),
-        Request::SyncRoster(sync) => scope.check_device_rows(sync.rows.iter().map(|row| &row.device)),
+        Request::SyncRoster(sync) => {
+            let mut leads = sync.policy.default_leads.iter().filter_map(|name| scope.find(name));
+            leads.try_for_each(|it| scope.check_may_join(it))?;
+            scope.check_device_rows(sync.rows.iter().map(|row| &row.device))
+        }
         Request::HoldLeavers(refused) => scope.check_device_rows(refused.rows.iter().map(|row| &row.device)),
         Request::GrantRows(rows) => scope.check_grant_rows(rows),
         Request::AddGrants(add) if add.sync.is_none() => {
@@ -105,6 +109,10 @@ impl<'a> Scope<'a> {
 
     pub(crate) fn may_suspend(&self, device: DeviceIndex) -> bool {
         !self.is_limited() || self.check_own(device).is_ok()
+    }
+
+    pub(crate) fn may_revoke(&self, device: DeviceIndex) -> bool {
+        !self.is_limited() || self.check_may_revoke(device).is_ok()
     }
 
     pub(crate) fn may_invite(&self, device: DeviceIndex) -> bool {

@@ -1,0 +1,196 @@
+//! A sync that nobody watches: the servers that it spares, the missions that it makes, and what `status` then says.
+
+use postern_admin::*;
+
+use crate::requests::{DAY_MS, ask, device, device_rows};
+use crate::rig::{Rig, seconds};
+
+/// Rows are `name/mission`, and a leaver's has no mission.
+fn roster(rows: &[&str]) -> SyncRoster {
+    let row = |row: &&str| {
+        let (name, mission) = row.split_once('/').unwrap();
+        let (name, mission, has_left) = (name.into(), mission.into(), mission.is_empty());
+        RosterRow { device: DeviceRow { name, mission, has_left, ..Default::default() }, leads: None }
+    };
+    SyncRoster { rows: rows.iter().map(row).collect(), ended_max: Some(usize::MAX), ..Default::default() }
+}
+
+fn revoking(rows: &[&str]) -> SyncRoster {
+    SyncRoster { policy: SyncPolicy { revoke_after_ms: Some(5_000), ..Default::default() }, ..roster(rows) }
+}
+
+fn led_by(lead: &str, rows: &[&str]) -> SyncRoster {
+    let policy = SyncPolicy { default_leads: vec![lead.into()], ..Default::default() };
+    SyncRoster { policy, meant_missions: Some(Vec::new()), ..roster(rows) }
+}
+
+fn mark(name: &str, are_servers: bool) -> Request {
+    Request::MarkServers(MarkServers { names: vec![name.into()], are_servers, dry_run: false })
+}
+
+fn sync(rig: &mut Rig, sync: SyncRoster) -> DevicesAdded {
+    ask!(rig, Request::SyncRoster(sync) => DevicesAdded)
+}
+
+fn add_by_name(rig: &mut Rig, name: &str) {
+    rig.ask(Request::AddDevices(AddDevices { corrects_nothing: true, ..device_rows("red", &[name]) }))
+        .unwrap();
+}
+
+fn places(rig: &mut Rig, name: &str) -> Vec<String> {
+    let missions = rig.show(name).device.missions.into_iter();
+    missions.map(|it| it.mission + if it.leads { "!" } else { "" }).collect()
+}
+
+fn problem(rig: &mut Rig, code: &str) -> Option<Problem> {
+    rig.run(seconds(2));
+    rig.status().problems.into_iter().find(|it| it.code == code)
+}
+
+/// The `desk` was added by name, and leads `ana` and `ben` in `red`.
+fn red() -> Rig {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, roster(&["ana/red", "ben/red"]));
+    add_by_name(&mut rig, "desk");
+    let (names, join, missions) = (vec!["desk".into()], Some("red".into()), vec!["red".into()]);
+    rig.ask(Request::ChangeMembers(ChangeMembers { names, join, leads: Some(true), ..Default::default() }))
+        .unwrap();
+    rig.ask(Request::SetMissions(SetMissions { missions, talk: Some(Talk::Leads), ..Default::default() }))
+        .unwrap();
+    rig
+}
+
+#[test]
+fn a_server_without_its_mark_is_named_never_revoked_and_back_once_it_is_marked() {
+    let mut rig = red();
+    let backup = rig.backup();
+    assert_eq!(sync(&mut rig, revoking(&["ana/red", "ben/red"])).housekeeping.never_listed, ["desk"]);
+    assert_eq!(problem(&mut rig, "never_listed").unwrap().mend.unwrap(), "postern device mark-server desk");
+    assert!(
+        problem(&mut rig, "members_isolated")
+            .unwrap()
+            .message
+            .starts_with("2 members can write to nobody: ana, ben.")
+    );
+    rig.run(seconds(10));
+    assert_eq!(sync(&mut rig, revoking(&["ana/red", "ben/red"])).members.revoked, 0);
+
+    assert_eq!(ask!(rig, mark("desk", true) => MembersChanged).edges.reopened, 4);
+    rig.run(seconds(2));
+    assert_eq!(rig.status().problems, []);
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    assert_eq!(sync(&mut rig, roster(&["ana/red", "ben/red"])).housekeeping.spared, ["desk"]);
+    assert_eq!(places(&mut rig, "desk"), ["red!"]);
+
+    rig.ask(mark("desk", false)).unwrap();
+    assert_eq!(sync(&mut rig, roster(&["ana/red", "ben/red"])).members.leavers, 1);
+}
+
+#[test]
+fn one_who_was_added_by_name_and_then_listed_leaves_like_anyone() {
+    let mut rig = red();
+    add_by_name(&mut rig, "cem");
+    sync(&mut rig, roster(&["ana/red", "ben/red", "desk/red", "cem/red"]));
+    let left = sync(&mut rig, roster(&["ana/red", "desk/red"]));
+    assert_eq!((left.members.leavers, left.housekeeping.never_listed), (2, vec![]));
+    assert_eq!(problem(&mut rig, "never_listed"), None);
+    assert_eq!(ask!(rig, mark("cem", true) => MembersChanged).joined, 0, "a mark brings no person back");
+}
+
+#[test]
+fn only_a_status_takes_a_server_out() {
+    let mut rig = red();
+    rig.ask(mark("desk", true)).unwrap();
+    sync(&mut rig, roster(&["ana/red", "ben/red", "desk/blue"]));
+    let mut unassigned = roster(&["ana/red", "ben/red", "desk/"]);
+    sync(&mut rig, unassigned.clone());
+    assert_eq!(places(&mut rig, "desk"), ["red!", "blue"]);
+    unassigned.rows[2].device.columns = vec![7];
+    sync(&mut rig, unassigned);
+    assert_eq!(places(&mut rig, "desk"), [""; 0]);
+}
+
+#[test]
+fn only_an_admin_of_the_whole_network_marks_a_server() {
+    let mut rig = red();
+    for (name, role, missions) in [("ivy", Role::Issuer, vec![]), ("lim", Role::Admin, vec!["red".into()])] {
+        let (name, key) = (name.into(), rig.new_key());
+        rig.ask(Request::AddOperator(AddOperator { name, key, role, valid_ms: DAY_MS, missions })).unwrap();
+        assert_eq!(rig.ask_as(key, mark("ana", true)).unwrap_err().kind, ErrorKind::Forbidden);
+    }
+}
+
+#[test]
+fn only_a_new_mission_gets_the_defaults_and_no_slip_makes_one() {
+    let mut rig = red();
+    let refusal = |rig: &mut Rig, sync| rig.ask(Request::SyncRoster(sync)).unwrap_err();
+    for lead in ["desk", "nobody"] {
+        assert_eq!(refusal(&mut rig, led_by(lead, &["ana/red", "ben/blue"])).kind, ErrorKind::Refused);
+    }
+    rig.ask(mark("desk", true)).unwrap();
+    sync(&mut rig, roster(&["ana/red", "ben/red", "cem/quiet"]));
+    assert!(
+        refusal(&mut rig, led_by("desk", &["ana/red", "ben/#NV", "cem/quiet"]))
+            .message
+            .contains("--new-mission")
+    );
+
+    let moved = sync(&mut rig, led_by("desk", &["ana/red", "ben/blue", "cem/quiet"]));
+    assert_eq!((moved.housekeeping.founded, moved.members.edges.ended), (vec!["blue".to_owned()], 0));
+    assert_eq!(places(&mut rig, "desk"), ["red!", "blue!"]);
+    assert!(
+        problem(&mut rig, "members_isolated")
+            .unwrap()
+            .message
+            .starts_with("1 member can write to nobody: cem.")
+    );
+}
+
+#[test]
+fn a_return_brings_a_new_phone_only_after_a_syncs_own_revocation_and_to_the_same_person() {
+    let mut rig = red();
+    rig.ask(mark("desk", true)).unwrap();
+    sync(&mut rig, roster(&["ana/red", "ben/red", "cem/red"]));
+    assert_eq!(sync(&mut rig, revoking(&["cem/red"])).members.revoked, 0);
+    rig.revoke(device("ben"));
+    rig.run(seconds(10));
+    assert_eq!(sync(&mut rig, revoking(&["cem/red"])).housekeeping.revoked, ["ana"]);
+
+    let mut back = revoking(&["ana/red", "ben/red", "cem/red"]);
+    assert!(sync(&mut rig, back.clone()).people.kept_out[0].message.contains("\"ana\" has left"));
+    back.rows.iter_mut().for_each(|it| it.device.is_vouched_for = true);
+    let returned = sync(&mut rig, back);
+    assert_eq!(returned.housekeeping.new_phones, ["ana"]);
+    assert_eq!(Vec::from_iter(returned.invites.iter().map(|it| &it.name)), ["ana", "cem"]);
+    assert_eq!(rig.show("ben").device.state, DeviceState::Revoked);
+}
+
+#[test]
+fn a_sync_that_does_not_come_when_it_has_said_is_overdue_until_one_comes_or_none_is_to() {
+    let mut rig = Rig::new(1);
+    let policy = SyncPolicy { next_within_ms: Some(10_000), ..Default::default() };
+    let job = SyncRoster { policy, ..roster(&["ana/red"]) };
+    for end in [Request::SyncRoster(job.clone()), Request::DismissRoster] {
+        sync(&mut rig, job.clone());
+        assert_eq!(problem(&mut rig, "roster_overdue"), None);
+        rig.run(seconds(10));
+        assert!(problem(&mut rig, "roster_overdue").is_some());
+        rig.ask(end).unwrap();
+        assert_eq!(problem(&mut rig, "roster_overdue"), None);
+    }
+}
+
+#[test]
+fn a_renamed_person_keeps_her_phone_and_takes_nobody_elses_name() {
+    let mut rig = red();
+    let rename = |to: &str| Request::RenamePerson { name: "ana".into(), new_name: to.into() };
+    assert!(rig.ask(rename("Eva Berg")).unwrap_err().message.contains("device identify"));
+    rig.ask(Request::IdentifyDevice { name: "ana".into(), id: "E1".into() }).unwrap();
+    assert_eq!(rig.ask(rename("BEN")).unwrap_err().kind, ErrorKind::Refused);
+    rig.ask(rename("Eva Berg")).unwrap();
+    let mut renamed = roster(&["Eva Berg/red", "ben/red", "desk/red"]);
+    renamed.rows[0].device.person = "E1".into();
+    assert_eq!(sync(&mut rig, renamed).unchanged, 3);
+    assert_eq!(rig.show("eva berg").device.name, "ana");
+}

@@ -1,0 +1,38 @@
+# A sync that needs nobody
+
+## The problem
+
+A trial with an export of 5,000 people followed the manual, and its nightly sync cut the duty desk off, which ended 10,000 edges. People in a new mission could write to nobody. Both times the exit code was 0, and `status` said "All is well". One wholly changed name stopped a sync with 41 leavers, and a leaver's app kept its history for good.
+
+## Where the policy lives
+
+| option | verdict |
+| --- | --- |
+| A stored policy, which a command sets and the leader carries out | No. It is one more thing that a stolen key can widen and that `--issued-by` must undo. A timer would also revoke people while the job is broken, by a roster that nobody has confirmed |
+| **Options of the sync** | Chosen. Each rule, lead and revocation is that sync's own act, with its key, its preview and its guards |
+
+So only three facts are stored, all on keyless cards, which a restore gets back: a server's mark, that a device from `device add` has been listed, and when syncs came.
+
+"No roster has ever listed it" could have been a bit for each device. That is a card for each of 400,000 phones. The audit's typed records already say which devices were added by name, so only those get a card, once.
+
+## New missions
+
+The rule and the leads go into the log before any member. The other order loses them in a crash: the repeat finds a mission that exists, and cannot tell it from one that is meant to have no rule.
+
+A forecast left out missions that were yet to be made, since those had either no rule or no member. Now they can have both. Without `unmade.rs`, the preview said that a mover's edges to the desk would end, though they stay open.
+
+## Rehires
+
+A revoked leaver who returned would have needed `device replace`, and so a person. The sync now invites her new phone, but only if the revocation bears a sync's cause. That made an old shortcut unsafe: a namesake's row was let through once the old phone was revoked, since nothing was at stake. A new phone inherits explicit grants, so such a row is kept out again.
+
+## Members who can reach nobody
+
+`status` and the metrics ask all the time, and a look at every device is too long for one turn of a large leader. The leader goes round instead, 2,048 devices at a time with a rest after each, and only when the directory has changed. It asks for no turn of its own. `status` checks the first 256 findings anew, so it never names someone who is fine by then.
+
+## Renaming
+
+A device's own name is sealed into its card, and is the key of phones' contacts and outboxes, and of the cards on people, authors and grounds. To change it would need an alias on every phone, also on those of 0.6.0. So only the person's name changes, and phones show the original one.
+
+## The check
+
+`model::month` plays 31 days of a company of about 100 people, with new leaders in the midst of syncs, restores from any earlier day, and three nights without a sync. Its model knows only the company's list. After each night a relay's real gate must open exactly the company's edges, and judge every earlier order as the list says.
