@@ -36,3 +36,7 @@ A device's own name is sealed into its card, and is the key of phones' contacts 
 ## The check
 
 `model::month` plays 31 days of a company of about 100 people, with new leaders in the midst of syncs, restores from any earlier day, and three nights without a sync. Its model knows only the company's list. After each night a relay's real gate must open exactly the company's edges, and judge every earlier order as the list says.
+
+## Last contact
+
+Logging each contact would cost the authority an entry for every reconnection, just when 100,000 phones come back. Relays could report it in bulk, but that grows with the fleet for a figure that is read one device at a time. So each relay notes the time in a map when a session ends, and the leader asks all relays when an operator looks. A restart forgets the map. The answer says since when the custodians have been running, so that "not seen" is never claimed for longer than that.

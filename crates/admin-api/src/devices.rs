@@ -36,7 +36,7 @@ pub(crate) struct Purpose {
     to_replace: bool,
 }
 
-/// A device, its custodians and its grants
+/// A device, when it was last seen, what waits for it and why, and its grants
 #[utoipa::path(
     get, path = "/v1/devices/{name}", params(Named, Purpose),
     responses((status = 200, body = DeviceDetail))
@@ -46,8 +46,10 @@ pub(crate) async fn show_device(
     Path(device): Path<Named>,
     Query(purpose): Query<Purpose>,
 ) -> Response {
-    let replacement = purpose.to_replace.then_some(Replacement { is_broken: false });
-    caller.ask::<DeviceDetail>(Request::ShowDevice { name: device.name.0, replacement }).await
+    match purpose.to_replace {
+        true => caller.ask::<DeviceDetail>(Request::preview_replacement(device.name.0, false)).await,
+        false => caller.run(|desk| Ok(Json(desk.client.show_device(device.name.0)?))).await,
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -302,6 +304,8 @@ pub(crate) struct Servers {
     /// False takes the mark away.
     server: bool,
     #[serde(default)]
+    reason: String,
+    #[serde(default)]
     dry_run: bool,
 }
 
@@ -313,8 +317,8 @@ pub(crate) struct Servers {
     responses((status = 200, body = Done<MembersChanged>))
 )]
 pub(crate) async fn mark_servers(caller: Caller, Json(servers): Json<Servers>) -> Response {
-    let Servers { devices, server: are_servers, dry_run } = servers;
-    let request = Request::MarkServers(MarkServers { names: names(devices), are_servers, dry_run });
+    let Servers { devices, server: are_servers, reason, dry_run } = servers;
+    let request = Request::MarkServers(MarkServers { names: names(devices), are_servers, reason, dry_run });
     caller
         .run(move |desk| {
             let changed: MembersChanged = desk.ask(request)?;

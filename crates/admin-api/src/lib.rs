@@ -40,13 +40,10 @@ pub fn router(tokens: postern_rest::Tokens<Operator>) -> axum::Router {
     let further = OpenApiRouter::new()
         .routes(routes!(devices::identify))
         .routes(routes!(devices::rename))
-        .routes(routes!(devices::mark_servers))
         .routes(routes!(devices::replace_revoked))
         .routes(routes!(rosters::import_roster))
         .routes(routes!(rosters::sync_roster))
         .routes(routes!(rosters::dismiss_roster))
-        .routes(routes!(missions::set_missions))
-        .routes(routes!(missions::change_members))
         .routes(routes!(grants::list_grants, grants::add_grants))
         .routes(routes!(grants::import_grants))
         .routes(routes!(grants::renew_grants))
@@ -66,7 +63,7 @@ pub fn router(tokens: postern_rest::Tokens<Operator>) -> axum::Router {
     postern_rest::router(all, OpenApiRouter::new(), tokens, LIMITS)
 }
 
-/// All that the console's pages call. A browser's session makes no grant, key or backup, and changes no node.
+/// All that the console's pages call. A browser's session makes no explicit grant, key or backup, and changes no node.
 pub fn routes_for_console() -> OpenApiRouter {
     let routes = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(network::status))
@@ -76,6 +73,9 @@ pub fn routes_for_console() -> OpenApiRouter {
         .routes(routes!(devices::show_device))
         .routes(routes!(devices::invite_again))
         .routes(routes!(devices::replace_device))
+        .routes(routes!(devices::mark_servers))
+        .routes(routes!(missions::set_missions))
+        .routes(routes!(missions::change_members))
         .routes(routes!(missions::list_missions))
         .routes(routes!(missions::show_mission))
         .routes(routes!(invites::mission_invites))

@@ -42,6 +42,8 @@ pub(crate) struct Rules {
     open_ended: bool,
     /// How long each of the rule's grants lasts until it is renewed.
     term_ms: Option<Whole>,
+    /// A dry run's `ended`. The change is refused if it would now end more edges.
+    max_ended: Option<Whole>,
     #[serde(default)]
     reason: String,
     #[serde(default)]
@@ -54,7 +56,7 @@ pub(crate) struct Rules {
     responses((status = 200, body = Done<MissionsSet>))
 )]
 pub(crate) async fn set_missions(caller: Caller, Json(rules): Json<Rules>) -> Response {
-    let Rules { missions, talk, members, until, open_ended, term_ms, reason, dry_run } = rules;
+    let Rules { missions, talk, members, until, open_ended, term_ms, max_ended, reason, dry_run } = rules;
     let (missions, until, term_ms) = (names(missions), until.map(time), number(term_ms));
     let request = SetMissions {
         missions,
@@ -63,6 +65,7 @@ pub(crate) async fn set_missions(caller: Caller, Json(rules): Json<Rules>) -> Re
         until,
         open_ended,
         term_ms,
+        ended_max: max_ended.map(|it| it.0 as usize),
         reason,
         dry_run,
         ..Default::default()

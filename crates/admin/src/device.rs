@@ -239,6 +239,9 @@ pub struct DeviceDetail {
     /// The revocations that ended the earlier phones of its name.
     #[serde(default)]
     pub earlier_revocations: Vec<u64>,
+    /// Absent in the preview of a replacement, and while the authority runs an earlier release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mailbox: Option<crate::Mailbox>,
     /// Only in the preview of a replacement.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slow_replacement: Option<SlowReplacement>,

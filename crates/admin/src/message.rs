@@ -62,6 +62,10 @@ pub enum Request {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         replacement: Option<Replacement>,
     },
+    /// `Mailbox`.
+    ShowMailbox {
+        name: String,
+    },
     /// `KnownNames`: those of the names that a device has.
     FindNames {
         names: Vec<String>,
@@ -349,6 +353,7 @@ impl Request {
             | Self::ListKeepers
             | Self::ListDevices(_)
             | Self::ShowDevice { replacement: None, .. }
+            | Self::ShowMailbox { .. }
             | Self::FindNames { .. }
             | Self::ListMissions(_)
             | Self::ShowMission { .. }

@@ -47,6 +47,7 @@ responses!(
     DeviceReplaced(DeviceReplaced),
     Devices(Page<DeviceInfo>),
     Device(DeviceDetail),
+    Mailbox(Mailbox),
     KnownNames(KnownNames),
     Missions(Page<MissionInfo>),
     Mission(MissionInfo),

@@ -13,6 +13,7 @@ use crate::Talk;
 pub struct MarkServers {
     pub names: Vec<String>,
     pub are_servers: bool,
+    pub reason: String,
     pub dry_run: bool,
 }
 

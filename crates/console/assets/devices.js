@@ -4,6 +4,8 @@ import { get, part } from "./api.js";
 import { badge, card, count, el, fill, link, pendingNote, route, table, tile, time, words } from "./dom.js";
 import { addButton, inviteButtons } from "./invites.js";
 import { pagedList } from "./list.js";
+import { lastSeen, waitingCard } from "./mailbox.js";
+import { placeButtons } from "./members.js";
 import { restrictButtons } from "./restrict.js";
 
 const STATES = ["active", "invited", "invite_expired", "suspension_pending", "suspended", "revocation_pending", "revoked"];
@@ -64,7 +66,7 @@ export async function findDevice(name) {
 
 export function devicePage(page, name) {
   page.every(2000, async () => {
-    const { device, custodians, grants, grant_count, earlier_revocations, asked } = await findDevice(name);
+    const { device, custodians, grants, grant_count, earlier_revocations, mailbox, asked } = await findDevice(name);
     const actions = ACTIONS[device.state] ?? ["suspend", "revoke"];
     const end = (other) => (other === device.name ? other : link("devices", other));
     const rows = grants.map((grant) => [
@@ -78,9 +80,10 @@ export function devicePage(page, name) {
       page.root,
       el(
         "div.bar",
-        el("h1", el("bdi", device.name), badge(device.state)),
+        el("h1", el("bdi", device.name), badge(device.state), device.is_server && badge("server")),
         el("a", { href: route("quarantine", asked) }, "Its quarantine"),
         inviteButtons(device, asked),
+        placeButtons(device),
         // By its id, since two people can have one name, and the name may have a new phone by the time of the click.
         restrictButtons(actions, { devices: [device.id] }, `device ${device.name}`),
       ),
@@ -93,6 +96,7 @@ export function devicePage(page, name) {
           device.zone ? `nearest to ${device.zone}` : "no zone given",
         ),
         tile("Joined", time(device.joined_at), ["invited by ", el("bdi", device.issued_by)]),
+        mailbox && lastSeen(mailbox),
         tile("Mailbox", `Partition ${device.partition}`, custodians.join(", ")),
         tile(
           device.state.startsWith("suspen") ? "Suspension" : "Revocation",
@@ -106,6 +110,7 @@ export function devicePage(page, name) {
             "their revocations, with the reports",
           ),
       ),
+      mailbox && waitingCard(mailbox),
       card(
         [count(grant_count, "grant"), grants.length < grant_count && el("small", `the first ${grants.length}`)],
         table(["From", "To", "State", "Ends", "Issued by"], rows),

@@ -3,7 +3,8 @@
 import { post, unlessPending } from "./api.js";
 import { count, el, fill, number, pendingNote, route, span, time } from "./dom.js";
 
-const ROWS_SHOWN = 20;
+export const ROWS_SHOWN = 20;
+const COMMIT_WAIT_MS = 12_000;
 const UNFINISHED = new Map([
   ["unavailable", "It may or may not have been done. Trying again is safe, and Revocations shows it if it was."],
   ["pending", "It is logged, but not yet in force on every relay. Try again for the outcome."],
@@ -17,7 +18,7 @@ export const capital = (word) => word[0].toUpperCase() + word.slice(1);
 const faults = (rows) =>
   rows.slice(0, ROWS_SHOWN).map(({ line, message }) => el("p.error", line > 0 && `line ${line}: `, message));
 
-const waiting = ({ bundles, files, uncounted_edges }) =>
+export const waiting = ({ bundles, files, uncounted_edges }) =>
   count(bundles, "bundle") +
   (files ? ` and ${count(files, "file")}` : "") +
   (uncounted_edges ? `, and an unknown number on ${count(uncounted_edges, "edge")}` : "");
@@ -70,8 +71,11 @@ export const closeDialogs = () => document.querySelectorAll("dialog").forEach((d
 /** `read` returns the path and the body of the request that the `fields` make.
  * `fate` says what becomes of the bundles that the preview has counted.
  * `carryOut` is for a change that the request only previews. It returns what to do once the dialog has closed.
- * `vet` fails if that change would be refused. */
-export function openDialog({ action, title, consequence, fate, fields, read, carryOut, vet }) {
+ * `vet` fails if that change would be refused.
+ * `explain` draws a preview that is no restriction's, and `bind` returns what holds the change to it.
+ * `destination` returns the page to show once such a change is committed, and `cutsOff` whether it takes anything away. */
+export function openDialog({ action, title, consequence, fate, fields, read, carryOut, vet, ...own }) {
+  const { explain = (hit) => describe(hit, fate), bind = (hit) => ({ shown: hit.fingerprint }), destination, cutsOff } = own;
   const reason = el("input", { name: "reason", autocomplete: "off" });
   const outcome = el("div.outcome", { role: "status" });
   // What was last previewed. Only that can be confirmed, and trying it again gets the same number.
@@ -80,7 +84,8 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
   let doubt;
   let [isBusy, isSent, edits] = [false, false, 0];
 
-  const send = ([path, body, key], dry_run) => post(path, { ...body, reason: reason.value, dry_run }, { key, wait_ms: 0 });
+  const send = ([path, body, key], dry_run) =>
+    post(path, { ...body, reason: reason.value, dry_run }, { key, wait_ms: destination ? COMMIT_WAIT_MS : 0 });
   const offer = (request, ...content) => {
     previewed = request;
     proceed.textContent = request ? capital(action) : "Preview";
@@ -89,7 +94,7 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
   };
   const show = ([path, body, key], hit, notes) => {
     doubt = hit.cut_off_at;
-    offer([path, { ...body, shown: hit.fingerprint }, key], notes.map((note) => el("p.error", note)), describe(hit, fate));
+    offer([path, { ...body, ...bind(hit) }, key], notes.map((note) => el("p.error", note)), explain(hit));
   };
 
   function askAgain() {
@@ -107,7 +112,7 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
       const hit = await send(request, true);
       if (seen === edits) show(request, hit, hit.notes ?? []);
     } catch (error) {
-      if (error.kind !== "unavailable" || !CUTS_OFF.includes(action) || seen !== edits) throw error;
+      if (error.kind !== "unavailable" || !(cutsOff?.() ?? CUTS_OFF.includes(action)) || seen !== edits) throw error;
       offer(
         request,
         el("strong", "The authority cannot preview this now, and nothing is done yet."),
@@ -122,8 +127,8 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
 
   // Its page follows it to the commit.
   async function restrict() {
-    const { number } = await send(previewed, false).catch(unlessPending);
-    return () => (location.hash = route("revocations", number));
+    const { number, state } = await send(previewed, false).catch(unlessPending);
+    return () => (location.hash = destination && state === "committed" ? destination() : route("revocations", number));
   }
 
   // The authority does only what was shown. If that has changed, the operator sees it and decides again.
@@ -138,7 +143,7 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
       if (UNFINISHED.has(error.kind)) cancel.textContent = "Close";
       if (error.kind !== "refused") throw error;
       const hit = await send(previewed, true);
-      if (hit.fingerprint === previewed[1].shown) throw error;
+      if (Object.entries(bind(hit)).every(([field, value]) => previewed[1][field] === value)) throw error;
       show(previewed, hit, ["This has changed since the preview. Nothing was done: check it again."]);
     } finally {
       setSent(false);
@@ -148,7 +153,7 @@ export function openDialog({ action, title, consequence, fate, fields, read, car
   function setSent(sent) {
     cancel.ariaDisabled = isSent = sent;
     if (sent) proceed.focus();
-    for (const input of form.querySelectorAll("input, textarea")) input.disabled = sent;
+    for (const input of form.querySelectorAll("input, textarea, select")) input.disabled = sent;
   }
 
   async function step(submit) {

@@ -94,6 +94,10 @@ export function table(headings, rows, empty = "None.") {
   return el("table", el("thead", el("tr", head)), el("tbody", body));
 }
 
+/** `options` has the words for each value. */
+export const choice = (name, options, chosen) =>
+  el("select", { name }, Object.entries(options).map(([value, label]) => el("option", { value, selected: value === chosen }, label)));
+
 export const card = (title, ...content) => el("div.card.flush", el("h2", title), content);
 
 /** Shows `quoted` parts of the authority's sentences as commands. */

@@ -5,9 +5,10 @@ import { deviceList } from "./devices.js";
 import { badge, count, el, fill, link, number, pendingNote, route, span, tile, time } from "./dom.js";
 import { addButton } from "./invites.js";
 import { pagedList } from "./list.js";
+import { memberButtons } from "./members.js";
 import { restrictButtons } from "./restrict.js";
+import { ruleButton, TALK } from "./rules.js";
 
-const TALK = { none: "by grants only", leads: "leads and members", all: "everyone", announce: "leads only" };
 const ENDED = "by grants only, since it has ended";
 const RULE_SUSPENDED = "with the key that set it, so mail waits until `postern resume --issued-by KEY`";
 
@@ -26,7 +27,7 @@ export function missionsPage(page) {
       ...[devices, leads, active, unjoined, suspended, revoked].map(number),
     ],
   });
-  page.root.append(el("div.bar", el("h1", "Missions"), list.search), list.results, list.pager);
+  page.root.append(el("div.bar", el("h1", "Missions"), list.search, ruleButton()), list.results, list.pager);
   list.search.focus();
 }
 
@@ -45,6 +46,8 @@ function describe({ name, talk, members, rule_suspended, until, term_ms, devices
   const buttons = [
     unjoined > 0 && el("a.for-issuers", { href: route("invites", name) }, "Sheet of invites"),
     members === "named" && addButton(name),
+    memberButtons(name),
+    ruleButton({ name, talk, members, until }),
     restrictButtons(actions, { missions: [name] }, `mission ${name}`),
   ];
   const hasEnded = isPast(until);

@@ -24,7 +24,10 @@ const FILES: &[(&str, &str)] = embed!(
     "overview.js",
     "devices.js",
     "invites.js",
+    "mailbox.js",
+    "members.js",
     "missions.js",
+    "rules.js",
     "restrict.js",
     "revocations.js",
     "audit.js"

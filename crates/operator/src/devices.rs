@@ -87,6 +87,17 @@ impl Client {
         Ok(invites.pop().map(|invite| AddedDevice { invite, added: added > 0, is_repeat }))
     }
 
+    /// With its mailbox.
+    pub fn show_device(&mut self, name: String) -> Result<DeviceDetail, Error> {
+        let detail: DeviceDetail = self.ask(Request::ShowDevice { name, replacement: None })?;
+        let mailbox = match self.ask(Request::ShowMailbox { name: detail.device.id.to_string() }) {
+            // The leader cannot read the request, or the phone has just been replaced.
+            Err(error) if matches!(error.kind, ErrorKind::Refused | ErrorKind::NotFound) => None,
+            answer => Some(answer?),
+        };
+        Ok(DeviceDetail { mailbox, ..detail })
+    }
+
     /// Fails if this operator could mark no device. It goes before a server is added, so that none is left without its mark.
     pub fn check_may_mark_servers(&mut self) -> Result<(), Error> {
         let nothing = MarkServers { are_servers: true, dry_run: true, ..Default::default() };
@@ -94,7 +105,7 @@ impl Client {
     }
 
     pub fn mark_servers(&mut self, names: Vec<String>, are_servers: bool) -> Result<MembersChanged, Error> {
-        self.ask(Request::MarkServers(MarkServers { names, are_servers, dry_run: false }))
+        self.ask(Request::MarkServers(MarkServers { names, are_servers, ..Default::default() }))
     }
 
     /// For one that is confirmed, and begins with a look at the device.

@@ -65,7 +65,7 @@ struct Inspection {
     asked_at: BootTime,
     /// The frames of the question that have no answer yet.
     unanswered: usize,
-    edges: Vec<pb::EdgeReport>,
+    answer: pb::Inspection,
 }
 
 #[derive(Default)]
@@ -145,7 +145,8 @@ impl Feeds {
                     self.inspections.get_mut(&answer.request).filter(|asked| asked.link == link)
                 {
                     asked.unanswered = asked.unanswered.saturating_sub(1);
-                    asked.edges.extend(answer.edges);
+                    asked.answer.edges.extend(answer.edges);
+                    asked.answer.sighting = answer.sighting;
                 }
             }
             Ok(Some(request)) => return Some((relay, request)),
@@ -283,9 +284,12 @@ impl Feeds {
             self.links.iter().find(|(_, feed)| feed.relay == relay && now - feed.heard_at < SILENT)?;
         self.inspections_asked += 1;
         let request = self.inspections_asked;
-        let parts = grants.chunks(turn.net.frame_budget().div_ceil(EDGE_REPORT_BYTES));
-        self.inspections
-            .insert(request, Inspection { link, asked_at: now, unanswered: parts.len(), edges: Vec::new() });
+        let mut parts = Vec::from_iter(grants.chunks(turn.net.frame_budget().div_ceil(EDGE_REPORT_BYTES)));
+        parts.extend((parts.is_empty() && !counts.device.is_empty()).then_some(grants));
+        self.inspections.insert(
+            request,
+            Inspection { link, asked_at: now, unanswered: parts.len(), answer: Default::default() },
+        );
         for part in parts {
             let grants = part.iter().map(|grant| grant.to_bytes()).collect();
             send(turn.net, link, ReplyKind::Inspect(pb::Inspect { request, grants, ..counts.clone() }));
@@ -293,8 +297,8 @@ impl Feeds {
         Some(request)
     }
 
-    pub(super) fn take_inspection(&mut self, request: u64) -> Option<Vec<pb::EdgeReport>> {
+    pub(super) fn take_inspection(&mut self, request: u64) -> Option<pb::Inspection> {
         self.inspections.get(&request).filter(|asked| asked.unanswered == 0)?;
-        self.inspections.remove(&request).map(|asked| asked.edges)
+        self.inspections.remove(&request).map(|asked| asked.answer)
     }
 }

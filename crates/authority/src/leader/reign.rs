@@ -156,7 +156,7 @@ impl Reign {
         self.relays.feeds.inspect(turn, relay, grants, counts)
     }
 
-    pub(super) fn take_inspection(&mut self, request: u64) -> Option<Vec<pb::EdgeReport>> {
+    pub(super) fn take_inspection(&mut self, request: u64) -> Option<pb::Inspection> {
         self.relays.feeds.take_inspection(request)
     }
 

@@ -512,7 +512,11 @@ impl Relay {
                         ..self.edge.clone()
                     })
                     .collect();
-                self.ask_feed(feed_request::Kind::Inspection(pb::Inspection { request, edges }));
+                self.ask_feed(feed_request::Kind::Inspection(pb::Inspection {
+                    request,
+                    edges,
+                    sighting: None,
+                }));
             }
             feed_reply::Kind::Elsewhere(_) => {}
         }

@@ -25,7 +25,7 @@ fn led_by(lead: &str, rows: &[&str]) -> SyncRoster {
 }
 
 fn mark(name: &str, are_servers: bool) -> Request {
-    Request::MarkServers(MarkServers { names: vec![name.into()], are_servers, dry_run: false })
+    Request::MarkServers(MarkServers { names: vec![name.into()], are_servers, ..Default::default() })
 }
 
 fn sync(rig: &mut Rig, sync: SyncRoster) -> DevicesAdded {

@@ -10,7 +10,7 @@ use super::grant::{GRANT_HEADINGS, grant_cells};
 use super::listing::Limit;
 use super::mapping::Draft;
 use super::roster_file::{RosterFile, describe_people, summary};
-use super::{ask_in_bulk, invites, mission, replace, roster};
+use super::{ask_in_bulk, invites, mailbox, mission, replace, roster};
 use crate::context::Context;
 use crate::human::{self, count};
 use crate::options::{self, word};
@@ -94,7 +94,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         limit: Limit,
     },
-    /// Show a device, its custodians and its grants
+    /// Show a device, when it was last seen, what waits for it and why, and its grants
     Show {
         #[arg(value_parser = options::name)]
         name: String,
@@ -173,7 +173,7 @@ pub(crate) fn run(command: Command, context: &Context) -> Result<()> {
             limit.print(context, request, DEVICE_HEADINGS, device_cells)
         }
         Command::Show { name } => {
-            let detail: DeviceDetail = admin.ask(Request::ShowDevice { name, replacement: None })?;
+            let detail = admin.show_device(name)?;
             out.result(&detail, describe(&detail))
         }
     }
@@ -256,18 +256,20 @@ fn device_cells(device: &DeviceInfo) -> [String; 6] {
     ]
 }
 
-fn describe(DeviceDetail { device, custodians, grants, grant_count, .. }: &DeviceDetail) -> String {
+fn describe(DeviceDetail { device, custodians, grants, grant_count, mailbox, .. }: &DeviceDetail) -> String {
     let mut text = table(DEVICE_HEADINGS, [device_cells(device)].into_iter());
     text += &format!(
-        "\n\nId          {}\nPerson      {}\nJoined      {}\nRevocation  {}\nMailbox     partition {}, kept by {}\n\n{}",
+        "\n\nId          {}\nPerson      {}\nJoined      {}\nLast seen   {}\nRevocation  {}\nMailbox     partition {}, kept by {}\n\n{}{}",
         device.id,
         human::or_dash(
             device.listed_as.as_ref().zip(device.person.as_ref()).map(|(name, id)| format!("{name} ({id})"))
         ),
         human::or_dash(device.joined_at.map(human::time)),
+        human::or_dash(mailbox.as_ref().map(|it| mailbox::last_seen(&it.contact))),
         human::or_dash(device.revocation),
         device.partition,
         human::or_dash(Some(custodians.join(", "))),
+        mailbox.as_ref().map(|it| mailbox::describe(it) + "\n\n").unwrap_or_default(),
         count(*grant_count, "grant"),
     );
     if grants.len() < *grant_count {

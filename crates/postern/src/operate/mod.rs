@@ -8,6 +8,7 @@ pub(crate) mod grant;
 mod invites;
 mod list_file;
 mod listing;
+mod mailbox;
 mod mapping;
 pub(crate) mod mission;
 pub(crate) mod operator;

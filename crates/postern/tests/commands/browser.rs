@@ -6,5 +6,6 @@ mod health;
 mod incident;
 mod invites;
 pub(crate) mod looks;
+mod missions;
 mod previews;
 mod reports;

@@ -98,3 +98,31 @@ fn a_payload_cannot_steer_the_terminal_or_pose_as_another_sender() {
     let shown = desk.run("--home b recv").exits(0).stdout;
     assert_eq!(shown, "a #1: \\u{1b}[2Jhi\n    boss #1: pay\nCaught up.\n");
 }
+
+#[test]
+fn a_device_shows_what_waits_for_it_and_when_it_was_last_seen_and_logs_neither() {
+    let desk = Desk::with_devices(&["hq", "ana", "ben"]);
+    desk.send("hq", "ana", "first");
+    desk.send("hq", "ana", "second");
+    desk.send("ben", "ana", "third");
+    desk.json("suspend --edge ben:ana --yes");
+    let mailbox = || desk.json("device show ana")["mailbox"].take();
+    let before = mailbox();
+    let why = |at: usize| before["senders"][at]["obstacles"][0]["code"].as_str().unwrap();
+    assert_eq!(
+        (&before["waiting"]["bundles"], [why(0), why(1)]),
+        (&3.into(), ["recipient_offline", "edge_suspended"])
+    );
+    desk.run("device show ana").exits(0).says("3 bundles from 2 senders").says("the edge is suspended");
+
+    let seen = |mailbox: &serde_json::Value| mailbox["contact"]["last_seen_at"].as_u64().unwrap();
+    let (audit, later) = (desk.list("audit"), seen(&before) + 2_000);
+    desk.await_time(postern_wire::Time(later + 1_000));
+    assert!(seen(&mailbox()) < later, "nothing has been heard of her since");
+    assert_eq!(desk.collect("ana"), ["first", "second"]);
+    crate::support::eventually("she has gone", || mailbox()["contact"]["is_connected"] == false);
+    let after = mailbox();
+    assert!(seen(&after) > later && after["contact"]["known_since"].as_u64().unwrap() < later, "{after}");
+    crate::support::eventually("her receipts are everywhere", || mailbox()["waiting"]["bundles"] == 1);
+    assert_eq!(desk.list("audit"), audit);
+}

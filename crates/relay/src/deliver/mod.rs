@@ -47,7 +47,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use postern_gate::subjects;
 use postern_wire::pb::{self, MeasureKind};
-use postern_wire::{DeviceId, Entropy, GrantId, IdMap, IdSet, LinkId, RelayId};
+use postern_wire::{BootTime, DeviceId, Entropy, GrantId, IdMap, IdSet, LinkId, RelayId};
 use smallvec::SmallVec;
 
 use self::cutoffs::Cutoffs;
@@ -84,6 +84,8 @@ pub(crate) struct Sessions {
     reviews: Reviews,
     /// The devices whose last session has ended since the last tick.
     departed: IdSet<DeviceId>,
+    /// When each device whose session has ended was last heard.
+    last_heard: IdMap<DeviceId, BootTime>,
     debts: Debts,
     cutoffs: Cutoffs,
     idle_receipts: Ration,

@@ -138,7 +138,10 @@ impl Sessions {
     pub(crate) fn remove(&mut self, link: LinkId) {
         self.reviews.forget(link);
         self.lookouts.forget(link);
-        let Some((device, _)) = self.all.remove(&link).and_then(|session| session.served()) else { return };
+        let Some(session) = self.all.remove(&link) else { return };
+        let Some((device, _)) = session.served() else { return };
+        let last_heard = self.last_heard.entry(device).or_default();
+        *last_heard = session.heard_at.max(*last_heard);
         self.line.leave(device, link);
         let links = self.by_device.entry(device).or_default();
         links.retain(|other| *other != link);
@@ -155,6 +158,11 @@ impl Sessions {
 
     pub(crate) fn links_of(&self, device: DeviceId) -> &[LinkId] {
         self.by_device.get(&device).map_or(&[], |links| links)
+    }
+
+    pub(crate) fn last_heard(&self, device: DeviceId) -> Option<BootTime> {
+        let open = self.links_of(device).iter().map(|link| self.all[link].heard_at);
+        open.chain(self.last_heard.get(&device).copied()).max()
     }
 
     /// When the newest of the device's TLS links opened.

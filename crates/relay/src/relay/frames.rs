@@ -299,7 +299,16 @@ impl Relay {
                 let grants = question.grants.iter().filter_map(|grant| GrantId::parse(grant).ok());
                 let (request, edges) =
                     (question.request, grants.filter_map(|it| self.edge_report(it, &question)).collect());
-                self.uplink.tell_feed(net, FeedRequest::Inspection(pb::Inspection { request, edges }));
+                let sighting = DeviceId::parse(&question.device).ok().map(|device| pb::Sighting {
+                    heard_ago_ms: self
+                        .sessions
+                        .last_heard(device)
+                        .map(|at| (self.now - at).as_millis() as u64),
+                    is_connected: !self.sessions.links_of(device).is_empty(),
+                    started_ago_ms: (self.now - self.started_at).as_millis() as u64,
+                });
+                self.uplink
+                    .tell_feed(net, FeedRequest::Inspection(pb::Inspection { request, edges, sighting }));
             }
             FeedReply::Elsewhere(_) => {
                 return Err(WireError::Malformed("feed from a node that does not lead"));

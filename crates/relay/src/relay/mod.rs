@@ -48,6 +48,7 @@ pub struct Relay {
     entropy: Entropy,
     /// The time of the event that is being handled.
     now: BootTime,
+    started_at: BootTime,
     next_tick: BootTime,
     failure: Option<String>,
     /// All that had been kept when the relay was told to stop.
@@ -103,6 +104,7 @@ impl Relay {
             identity,
             entropy,
             now,
+            started_at: now,
             next_tick: now,
             failure: None,
             last_to_save: SyncPoint::default(),

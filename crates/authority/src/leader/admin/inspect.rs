@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use postern_admin::{
-    CustodianView, DeviceState, Explanation, GrantState, Paging, Problem, QuarantinedEdge, Response,
-    describe_mail,
+    CustodianView, DeviceState, Explanation, GrantInfo, GrantState, Paging, Problem, QuarantinedEdge,
+    Response, describe_mail,
 };
 use postern_wire::limits::VALIDITY_MAX;
 use postern_wire::pb::Reason;
@@ -22,7 +22,7 @@ use super::session::custodians::{
 use super::session::pages;
 use crate::leader::diagnosis::survey::survey;
 use crate::leader::wording::{argument, problem};
-use crate::state::{Device, Footing, Grant, GrantIndex, MissionIndex, Outlook, State, relay_id};
+use crate::state::{Device, DeviceIndex, Footing, Grant, GrantIndex, MissionIndex, Outlook, State, relay_id};
 
 /// A few milliseconds.
 const EDGES_A_STEP: usize = 5_000;
@@ -115,8 +115,40 @@ fn quarantined_edge(call: &Call, (index, Mail { bundles, files }): (GrantIndex, 
 }
 
 pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
+    let ends = (check::device(call.state(), from)?, check::device(call.state(), to)?);
+    let inquiry = inquire(call, ends, (from, to), is_delayed(call, ends.1));
+    let question = Question::put(call, &inquiry.grants, inquiry.counts_untagged);
+    await_answers(question, move |call, answers| {
+        done(Response::Explanation(inquiry.explain(call.state(), answers)))
+    })
+}
+
+pub(super) fn is_delayed(call: &Call, recipient: DeviceIndex) -> bool {
+    let partition = call.state().directory.devices()[recipient].partition;
+    survey(call.state(), call.reign, call.turn.now).is_delayed(partition)
+}
+
+/// What the log says about one edge, before its custodians have answered.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    /// Absent if the edge has never been granted.
+    latest: Option<(GrantIndex, GrantInfo)>,
+    /// What the sender's earlier phones have sent waits under their own grants.
+    grants: Vec<GrantIndex>,
+    counts_untagged: bool,
+    obstacles: Vec<Problem>,
+    pending: Option<u64>,
+    /// As words of a command.
+    names: [String; 2],
+}
+
+pub(super) fn inquire(
+    call: &Call,
+    (sender, recipient): (DeviceIndex, DeviceIndex),
+    (from, to): (&str, &str),
+    is_delayed: bool,
+) -> Inquiry {
     let (state, now) = (call.state(), call.time().late);
-    let (sender, recipient) = (check::device(state, from)?, check::device(state, to)?);
     let devices = state.directory.devices();
     let mut obstacles: Vec<_> = [sender, recipient]
         .into_iter()
@@ -134,8 +166,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
     let on_ends = pending.on_name(state, sender).max(pending.on_name(state, recipient));
     let Some(index) = state.directory.edges().latest_grant(sender, recipient) else {
         obstacles.push(problem("no_grant", "this edge has never been granted", mend_by_grant("")));
-        let obstacles = heed_pending(obstacles, on_ends);
-        return done(Response::Explanation(Explanation { grant: None, custodians: Vec::new(), obstacles }));
+        return Inquiry { obstacles, pending: on_ends, ..Default::default() };
     };
     let grant = &state.directory.grants()[index];
     let (info, pending) =
@@ -175,7 +206,7 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             grant_again(""),
         ));
     }
-    if survey(state, call.reign, call.turn.now).is_delayed(devices[recipient].partition) {
+    if is_delayed {
         let message = "fewer than two of the mailbox's custodians are whole and fresh";
         obstacles.push(problem("delayed", message, "postern status".to_owned()));
     }
@@ -196,19 +227,28 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             "postern revocation list suspend".to_owned(),
         ));
     }
-    // What the sender's earlier phones have sent waits under their own grants.
     let grants = Vec::from_iter(state.directory.edges().grants_in_force(index));
-    let release = format!("postern quarantine list --device {}", argument(from));
-    let frees_untagged = format!(
-        "postern quarantine release --device {} --untagged-to {} --before now",
-        argument(from),
-        argument(to)
-    );
     let counts_untagged =
         super::quarantine::untagged::may_be_held(state, index) && !state.directory.edges().is_held(grant);
-    await_answers(Question::put(call, &grants, counts_untagged), move |call, answers| {
-        let (state, mut obstacles) = (call.state(), obstacles.clone());
-        if most_on(state, &grants, answers, |edge| edge.untagged).iter().any(|bundles| *bundles > Some(0)) {
+    let names = [from, to].map(argument);
+    Inquiry { latest: Some((index, info)), grants, counts_untagged, obstacles, pending, names }
+}
+
+impl Inquiry {
+    pub(super) fn explain(self, state: &State, answers: &Answers) -> Explanation {
+        let Self { latest, grants, counts_untagged, mut obstacles, pending, names: [from, to] } = self;
+        let Some((index, info)) = latest else {
+            return Explanation {
+                grant: None,
+                custodians: Vec::new(),
+                obstacles: heed_pending(obstacles, pending),
+            };
+        };
+        let release = format!("postern quarantine list --device {from}");
+        let frees_untagged =
+            format!("postern quarantine release --device {from} --untagged-to {to} --before now");
+        let untagged = || most_on(state, &grants, answers, |edge| edge.untagged);
+        if counts_untagged && untagged().iter().any(|bundles| *bundles > Some(0)) {
             let message = "bundles from release 0.2.0 wait, and those that may be orders for a mission that either end has left are held";
             obstacles.push(problem("untagged", message, frees_untagged));
         }
@@ -244,9 +284,8 @@ pub(super) fn why(call: &mut Call, from: &str, to: &str) -> Outcome {
             ));
         }
         obstacles.extend(obstacle_at(&custodians, obstacles.is_empty()));
-        let obstacles = heed_pending(obstacles, pending);
-        done(Response::Explanation(Explanation { grant: Some(info.clone()), custodians, obstacles }))
-    })
+        Explanation { grant: Some(info), custodians, obstacles: heed_pending(obstacles, pending) }
+    }
 }
 
 fn holders(custodians: &[CustodianView]) -> impl Iterator<Item = &CustodianView> {

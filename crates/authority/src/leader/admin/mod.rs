@@ -6,6 +6,7 @@ mod grants;
 mod held_up;
 mod inspect;
 mod issued_by;
+mod mailbox;
 mod missions;
 mod operators;
 pub(super) mod pending;

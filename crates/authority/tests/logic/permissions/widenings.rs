@@ -54,6 +54,7 @@ fn reach(request: &Request) -> Reach {
         | ListKeepers
         | ListDevices(_)
         | ShowDevice { .. }
+        | ShowMailbox { .. }
         | FindNames { .. }
         | ListMissions(_)
         | ShowMission { .. }
@@ -126,7 +127,7 @@ const THEFTS: [(&str, Theft); 26] = [
         (Request::RenamePerson { name: "ana".into(), new_name: "eve".into() }, Opening::Id("ana"))
     }),
     ("a server's mark", |_, _| {
-        let mark = MarkServers { names: vec!["ana".into()], are_servers: true, dry_run: false };
+        let mark = MarkServers { names: vec!["ana".into()], are_servers: true, ..Default::default() };
         (Request::MarkServers(mark), Opening::Server("ana"))
     }),
     ("a new device", |_, _| (Request::AddDevices(device_rows("ridge", &["eve"])), Opening::Phone("eve"))),

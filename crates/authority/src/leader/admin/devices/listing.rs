@@ -133,6 +133,7 @@ pub(crate) fn detail(call: &Call, index: DeviceIndex) -> DeviceDetail {
             .map(|phone| directory.devices()[phone].restriction)
             .filter_map(|restriction| restriction.is_revoked().then_some(restriction.revoked))
             .collect(),
+        mailbox: None,
         slow_replacement: None,
     }
 }

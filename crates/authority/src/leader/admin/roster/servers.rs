@@ -15,7 +15,11 @@ use crate::state::{Change, DeviceIndex, Part, State, Verb};
 
 const RETURN_REASON: &str = "it is a server, which a roster had cut off";
 
-pub(crate) fn mark(call: &mut Call, MarkServers { names, are_servers, dry_run }: MarkServers) -> Outcome {
+pub(crate) fn mark(
+    call: &mut Call,
+    MarkServers { names, are_servers, reason, dry_run }: MarkServers,
+) -> Outcome {
+    check::reason(&reason)?;
     if names.len() > LISTED_MAX {
         return Err(check::bad_input(format!("one request marks at most {LISTED_MAX} devices")));
     }
@@ -34,7 +38,7 @@ pub(crate) fn mark(call: &mut Call, MarkServers { names, are_servers, dry_run }:
         let verb = if are_servers { Verb::MarkServer } else { Verb::UnmarkServer };
         let mut changes = Vec::new();
         if !names.is_empty() {
-            changes.push(call.audit(verb, names.join(", ")));
+            changes.push(call.line(verb, names.join(", ")).because(&reason).into());
             changes.push(Change::MarkServers(names, are_servers.then(|| call.issue())));
         }
         call.log(changes, move |call| {

@@ -43,6 +43,8 @@ pub(crate) struct Question {
     open: Vec<(RelayId, u64)>,
     deadline: BootTime,
     pub answers: Answers,
+    /// Only if it is about a device.
+    pub sightings: BTreeMap<RelayId, pb::Sighting>,
 }
 
 impl Question {
@@ -62,19 +64,24 @@ impl Question {
                 questions.entry(relay_id(relay)).or_default().extend_from_slice(ids);
             }
         }
+        // A relay that no longer keeps the device's mailbox may be the last to have heard it.
+        for relay in state.roster.relays.keys().filter(|_| !counts.device.is_empty()) {
+            questions.entry(*relay).or_default();
+        }
         let asked = questions
             .iter()
             .filter_map(|(relay, ids)| Some((*relay, call.reign.inspect(call.turn, *relay, ids, counts)?)));
         let open = asked.collect();
         let deadline = call.turn.now + ANSWER_WAIT + ANSWER_WAIT_AN_EDGE * grants.len() as u32;
-        Self { open, deadline, answers: Answers::new() }
+        Self { open, deadline, answers: Answers::new(), sightings: BTreeMap::new() }
     }
 
     /// Whether all have answered, or have had their time.
     pub(crate) fn is_settled(&mut self, call: &mut Call) -> bool {
         self.open.retain(|(relay, request)| {
-            let Some(edges) = call.reign.take_inspection(*request) else { return true };
-            self.answers.insert(*relay, edges);
+            let Some(answer) = call.reign.take_inspection(*request) else { return true };
+            self.answers.insert(*relay, answer.edges);
+            self.sightings.extend(answer.sighting.map(|it| (*relay, it)));
             false
         });
         self.open.is_empty() || call.has_reached(self.deadline)

@@ -11,6 +11,7 @@ use crate::leader::admin::grants;
 use crate::leader::admin::grants::renew;
 use crate::leader::admin::held_up;
 use crate::leader::admin::inspect;
+use crate::leader::admin::mailbox;
 use crate::leader::admin::missions;
 use crate::leader::admin::missions::members;
 use crate::leader::admin::operators;
@@ -88,6 +89,7 @@ pub(crate) fn dispatch(call: &mut Call, mut request: Request, rows: &mut RowsAhe
         Request::RenewGrants(renew) => renew::renew(call, renew),
         Request::AddGrants(add) => grants::add(call, std::mem::take(&mut rows.grants), add),
         Request::ListGrants(query) => listing::grants(call, &query),
+        Request::ShowMailbox { name } => mailbox::show(call, &name),
         Request::Why { from, to } => inspect::why(call, &from, &to),
         Request::Restrict(restrict) => restrict::restrict(call, restrict),
         Request::NoteAnswer { request, answer } => super::attempt::note_answer(call, request, answer),

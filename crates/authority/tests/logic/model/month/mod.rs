@@ -51,7 +51,11 @@ impl Month {
         let desk = rig.add_devices(OLD_MISSION.0, &names).remove(0);
         let join = Some(OLD_MISSION.0.into());
         for request in [
-            Request::MarkServers(MarkServers { names: names.clone(), are_servers: true, dry_run: false }),
+            Request::MarkServers(MarkServers {
+                names: names.clone(),
+                are_servers: true,
+                ..Default::default()
+            }),
             Request::ChangeMembers(ChangeMembers { names, join, leads: Some(true), ..Default::default() }),
             Request::SetMissions(SetMissions { missions, talk: Some(OLD_MISSION.1), ..Default::default() }),
         ] {
