@@ -29,6 +29,8 @@ A revoked leaver who returned would have needed `device replace`, and so a perso
 
 `status` and the metrics ask all the time, and a look at every device is too long for one turn of a large leader. The leader goes round instead, 2,048 devices at a time with a rest after each, and only when the directory has changed. It asks for no turn of its own. `status` checks the first 256 findings anew, so it never names someone who is fine by then.
 
+At first each finding was a problem on any network that had seen a sync. Six older scenes then failed, and they were right: a department of one, or one that only hears the fleet's announcements, kept the network from ever being well, and procedures wait for that. So a finding is a problem only if a rule or a lead is missing, and syncs come from a job. Otherwise it is a note.
+
 ## Renaming
 
 A device's own name is sealed into its card, and is the key of phones' contacts and outboxes, and of the cards on people, authors and grounds. To change it would need an alias on every phone, also on those of 0.6.0. So only the person's name changes, and phones show the original one.

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use postern_admin::Talk;
 use postern_wire::{BootTime, Time};
 
-use crate::state::{DeviceIndex, Directory, GrantIndex, State};
+use crate::state::{DeviceIndex, Directory, GrantIndex, MissionIndex, State};
 
 /// A millisecond or two.
 const DEVICES_A_POLL: DeviceIndex = 2_048;
@@ -19,11 +20,20 @@ const KEPT_MAX: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Isolation {
-    last: Found,
-    round: Option<(DeviceIndex, Found)>,
+    /// By `Cause`.
+    last: [Found; 2],
+    round: Option<(DeviceIndex, [Found; 2])>,
     /// When the latest round began, and the directory's number and the last revocation then.
     began: Option<(BootTime, [u64; 2])>,
     rests_until: BootTime,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// One of her missions has never had a rule, or has no lead in use.
+    Oversight,
+    /// Her missions' rules work as they were set: she is alone, or they have ended, or they let nobody talk.
+    Rule,
 }
 
 #[derive(Default)]
@@ -44,7 +54,8 @@ impl Isolation {
         let Some((start, mut found)) = self.round.take() else { return };
         let devices = directory.devices().len() as DeviceIndex;
         let end = devices.min(start + DEVICES_A_POLL);
-        for device in (start..end).filter(|it| reaches_nobody(directory, *it, time)) {
+        for (device, cause) in (start..end).filter_map(|it| Some((it, cause(directory, it, time)?))) {
+            let found = &mut found[cause as usize];
             if found.first.len() < KEPT_MAX { found.first.push(device) } else { found.further += 1 }
         }
         self.rests_until = now + REST_A_DEVICE * end.saturating_sub(start);
@@ -52,10 +63,29 @@ impl Isolation {
     }
 
     /// The first of them, which are so at this moment, and how many more the last round has found.
-    pub(super) fn members(&self, directory: &Directory, time: Time) -> (Vec<DeviceIndex>, usize) {
-        let first = self.last.first.iter().copied().filter(|it| reaches_nobody(directory, *it, time));
-        (first.collect(), self.last.further)
+    pub(super) fn members(
+        &self,
+        directory: &Directory,
+        wanted: Cause,
+        time: Time,
+    ) -> (Vec<DeviceIndex>, usize) {
+        let Found { first, further } = &self.last[wanted as usize];
+        (first.iter().copied().filter(|it| cause(directory, *it, time) == Some(wanted)).collect(), *further)
     }
+}
+
+fn cause(directory: &Directory, device: DeviceIndex, now: Time) -> Option<Cause> {
+    let missions = directory.missions();
+    let lacks_something = |mission: MissionIndex| {
+        missions[mission].rule.is_none_or(|rule| {
+            matches!(rule.talk, Talk::Leads | Talk::Announce)
+                && rule.until.is_none_or(|end| now < end)
+                && !missions.members(mission).leads.contains(&device)
+        })
+    };
+    let cause =
+        || if missions.ordinary(device).any(lacks_something) { Cause::Oversight } else { Cause::Rule };
+    reaches_nobody(directory, device, now).then(cause)
 }
 
 /// One who only listens, by a grant or by the rule of a mission of her own, is meant to. The whole fleet's announcements show

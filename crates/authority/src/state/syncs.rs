@@ -54,6 +54,11 @@ impl State {
         self.roster_scopes().filter_map(|missions| self.syncs_of(missions))
     }
 
+    /// Whether syncs come from a job, so that nobody may be reading their answers.
+    pub(crate) fn expects_syncs(&self) -> bool {
+        self.syncs().any(|it| due(it).is_some())
+    }
+
     /// Those whose next has not come. A sync of the whole network stands for every other.
     pub(crate) fn stopped_syncs(&self, now: Time) -> impl Iterator<Item = &pb::SyncsDossier> {
         let of_all = self.syncs_of(&[]).map_or(0, |it| it.last);

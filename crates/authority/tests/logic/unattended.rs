@@ -47,6 +47,11 @@ fn problem(rig: &mut Rig, code: &str) -> Option<Problem> {
     rig.status().problems.into_iter().find(|it| it.code == code)
 }
 
+fn note(rig: &mut Rig, code: &str) -> Option<Problem> {
+    rig.run(seconds(2));
+    rig.status().notes.into_iter().find(|it| it.code == code)
+}
+
 /// The `desk` was added by name, and leads `ana` and `ben` in `red`.
 fn red() -> Rig {
     let mut rig = Rig::new(1);
@@ -67,7 +72,7 @@ fn a_server_without_its_mark_is_named_never_revoked_and_back_once_it_is_marked()
     assert_eq!(sync(&mut rig, revoking(&["ana/red", "ben/red"])).housekeeping.never_listed, ["desk"]);
     assert_eq!(problem(&mut rig, "never_listed").unwrap().mend.unwrap(), "postern device mark-server desk");
     assert!(
-        problem(&mut rig, "members_isolated")
+        note(&mut rig, "members_isolated")
             .unwrap()
             .message
             .starts_with("2 members can write to nobody: ana, ben.")
@@ -140,11 +145,24 @@ fn only_a_new_mission_gets_the_defaults_and_no_slip_makes_one() {
     assert_eq!((moved.housekeeping.founded, moved.members.edges.ended), (vec!["blue".to_owned()], 0));
     assert_eq!(places(&mut rig, "desk"), ["red!", "blue!"]);
     assert!(
-        problem(&mut rig, "members_isolated")
-            .unwrap()
-            .message
-            .starts_with("1 member can write to nobody: cem.")
+        note(&mut rig, "members_isolated").unwrap().message.starts_with("1 member can write to nobody: cem.")
     );
+}
+
+#[test]
+fn after_a_jobs_sync_members_who_reach_nobody_are_a_problem_unless_a_rule_means_it() {
+    let mut rig = red();
+    rig.ask(mark("desk", true)).unwrap();
+    let policy = SyncPolicy { next_within_ms: Some(DAY_MS), ..Default::default() };
+    sync(&mut rig, SyncRoster { policy, ..roster(&["ana/red", "ben/red", "cem/new"]) });
+    let names_cem = |it: Option<Problem>| it.is_some_and(|it| it.message.contains("nobody: cem."));
+    assert!(names_cem(problem(&mut rig, "members_isolated")));
+    for (talk, is_meant) in [(Talk::None, true), (Talk::Leads, false), (Talk::All, true)] {
+        let set = SetMissions { missions: vec!["new".into()], talk: Some(talk), ..Default::default() };
+        rig.ask(Request::SetMissions(set)).unwrap();
+        let told = [problem, note].map(|find| names_cem(find(&mut rig, "members_isolated")));
+        assert_eq!(told, [!is_meant, is_meant], "{talk:?}");
+    }
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::options::duration_ms;
 use crate::output::Output;
 
 const HEADINGS: [&str; 6] = ["device", "invite", "expires", "id", "email", "link"];
-/// Before release 0.7.0 a file had only so many.
+/// A file without addresses or links has only so many, which are all that releases before 0.7.0 accept.
 const FIRST_COLUMNS: usize = 3;
 
 type Row = [String; HEADINGS.len()];
@@ -136,8 +136,11 @@ impl File {
 
     fn write(&self, rows: impl Iterator<Item = Row>) -> Result<()> {
         let mut sheet = csv::Writer::from_writer(Vec::new());
-        sheet.write_record(HEADINGS)?;
-        rows.into_iter().try_for_each(|row| sheet.write_record(row))?;
+        let rows = Vec::from_iter(rows);
+        let is_for_mailing = rows.iter().any(|[.., email, link]| !email.is_empty() || !link.is_empty());
+        let columns = if is_for_mailing { HEADINGS.len() } else { FIRST_COLUMNS };
+        sheet.write_record(&HEADINGS[..columns])?;
+        rows.iter().try_for_each(|row| sheet.write_record(&row[..columns]))?;
         Ok(postern_net::write_secret(&self.0, &sheet.into_inner()?)?)
     }
 }

@@ -229,7 +229,7 @@ fn no_dead_invite_stays_in_the_file_after_a_sync() {
     assert_eq!(sync_and_wait("device,mission\nhq,red\nana,red\nben,red\n")["renewed_invites"], 1);
     desk.write("roster.csv", "device,mission\nhq,red\nana,red\n");
     desk.run("device sync roster.csv --yes").exits(0);
-    assert_eq!(desk.read("roster.invites.csv"), "device,invite,expires,id,email,link\n");
+    assert_eq!(desk.read("roster.invites.csv"), "device,invite,expires\n");
 }
 
 #[test]

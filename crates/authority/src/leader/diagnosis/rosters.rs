@@ -7,6 +7,7 @@ use postern_wire::{Time, pb};
 
 use super::View;
 use super::naming::{NAMED_MAX, some, whose_roster};
+use crate::leader::isolation::Cause;
 use crate::leader::wording::{argument, count, problem};
 use crate::state::{DeviceIndex, State};
 
@@ -21,8 +22,9 @@ pub(super) fn add(view: View, problems: &mut Vec<Problem>, notes: &mut Vec<Probl
         |it: &&pb::SyncsDossier| state.roster_fault(&it.missions).is_some_and(|it| it.is_refused);
     let stopped_syncs = state.stopped_syncs(state.lead.time.early).filter(|it| !is_refused(it));
     problems.extend(stopped_syncs.map(|it| stopped(state, it)));
-    // Where devices are added by hand, it is only a step on the way.
-    if state.syncs().next().is_some() { problems } else { notes }.extend(isolated(view));
+    // Where an operator is at work, it is only a step on the way.
+    if state.expects_syncs() { problems } else { &mut *notes }.extend(isolated(view, Cause::Oversight));
+    notes.extend(isolated(view, Cause::Rule));
 }
 
 fn names(state: &State, devices: impl Iterator<Item = DeviceIndex>) -> Vec<String> {
@@ -50,16 +52,22 @@ fn stopped(state: &State, pb::SyncsDossier { missions, last, .. }: &pb::SyncsDos
     problem("roster_overdue", message, None)
 }
 
-fn isolated(View { state, reign, .. }: View) -> Option<Problem> {
-    let (first, further) = reign.isolation.members(&state.directory, state.lead.time.early);
+fn isolated(View { state, reign, .. }: View, cause: Cause) -> Option<Problem> {
+    let (first, further) = reign.isolation.members(&state.directory, cause, state.lead.time.early);
     if first.is_empty() || state.directory.devices().unrevoked() < 2 {
         return None;
     }
     let missions = BTreeSet::from_iter(first.iter().flat_map(|it| state.directory.missions().names_of(*it)));
     let total = first.len() + further;
+    let advice = match cause {
+        Cause::Oversight => {
+            "Give each a rule with `postern mission set`, even if that is `--talk none`, and a lead with `postern mission \
+             join --lead`. A sync does both for new missions with --default-lead"
+        }
+        Cause::Rule => "They are alone there, or the rules let nobody talk",
+    };
     let message = format!(
-        "{} can write to nobody: {}{}. Their missions are {}. Give each a rule with `postern mission set`, and a lead with \
-         `postern mission join --lead`. A sync does both for new missions with --default-lead",
+        "{} can write to nobody: {}{}. Their missions are {}. {advice}",
         count(total, "member"),
         names(state, first.iter().copied().take(NAMED_MAX)).join(", "),
         if total > NAMED_MAX.min(first.len()) { " and others" } else { "" },

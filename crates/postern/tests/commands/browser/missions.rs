@@ -47,7 +47,7 @@ fn a_mission_is_made_led_and_left_with_previews_and_a_phones_page_says_why_its_m
     desk.json("mission join harbour ana");
     browser.click("button.proceed.set");
     browser.shows(".outcome", "This ends 2 edges.");
-    assert_eq!(desk.json("mission show harbour")["talk"], "leads");
+    assert_eq!(desk.list("mission list")[0]["talk"], "leads");
     browser.click("button.proceed.set");
     browser.shows(".tiles", "leads only");
 

@@ -200,7 +200,8 @@ impl Month {
 
     fn rosters_problems(&mut self) -> Vec<String> {
         let codes = ["roster_", "never_listed", "members_isolated", "mail_held"];
-        let problems = self.rig.status().problems.into_iter().map(|it| it.code);
+        let status = self.rig.status();
+        let problems = status.problems.into_iter().chain(status.notes).map(|it| it.code);
         problems.filter(|it| codes.iter().any(|code| it.starts_with(code))).collect()
     }
 }
