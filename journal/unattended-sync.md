@@ -42,3 +42,7 @@ A device's own name is sealed into its card, and is the key of phones' contacts 
 ## Last contact
 
 Logging each contact would cost the authority an entry for every reconnection, just when 100,000 phones come back. Relays could report it in bulk, but that grows with the fleet for a figure that is read one device at a time. So each relay notes the time in a map when a session ends, and the leader asks all relays when an operator looks. A restart forgets the map. The answer says since when the custodians have been running, so that "not seen" is never claimed for longer than that.
+
+## Left out: a shared console
+
+The console still runs on loopback, under one operator's key. A shared one must let a login for one mission read only that mission, and today every key may read everything. That needs a filter in every request that reads, and in the previews and refusals that name other missions. A promising design for the rest: the console holds an admin's key, and at each login makes or renews a short-lived operator key for that person. The audit, `--issued-by` and the limits to missions then work unchanged.
