@@ -163,7 +163,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Separate machines, and what stood in for them](separate-machines.md)
 - [The national incident on separate machines](national-on-machines.md)
 - [Slow machines and distance, on one machine](slow-machines-on-one.md)
-- [Where the time goes at full size](where-the-time-goes.md)
+- [Where the time goes on separate machines](where-the-time-goes.md)
+- [Where the time went in 0.6.0, at full size](where-the-time-went-in-0.6.0.md)
 - [Where the national tail came from](the-national-tail.md)
 - [A relay on all its cores](workers.md)
 - [The serving thread in the incident](serving-thread.md)

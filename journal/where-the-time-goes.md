@@ -6,8 +6,7 @@ The main job is `national`: 400,000 phones and 200 million queued bundles on 60 
 So only separate machines can answer this: **at full size, do the relays mostly compute, wait, or leave a long tail, and what do the last ones have in common?**
 The answer decides whether to give each relay less to do, to move the slow ones' work, or to change how they coordinate.
 
-The smallest network that answers it is the target's own: 60 relays and 3 authority nodes of four cores, and 36 drivers of eight. A quarter of it has [hidden the tail before](national-on-machines.md#a-quarter-of-the-fleet-before-and-after).
-A rehearsal at a hundredth of the size, on 15 small machines, tries the scripts first.
+Release 0.6.0 [answered it at full size](where-the-time-went-in-0.6.0.md): the tail came from one thread on a slow machine, while other cores were idle.
 
 ## The question for 0.7.0
 
@@ -15,65 +14,77 @@ A rehearsal at a hundredth of the size, on 15 small machines, tries the scripts 
 **Do those two changes remove the tail on machines whose hosts really take their cores, and if not, where does it wait now?**
 A quarter of the target answers that while there is time to mend it: 15 relays and 3 authority nodes of four cores, and 9 drivers of eight. Each relay has the load of one of the 60. With fewer, the incident's faults would cover most mailboxes.
 
-## Release 0.6.0
+## The method
 
-The nodes and phones were `7bed0906`, played once by the driver of `47b11824`, with the steps of [`bench/machines`](../bench/README.md#the-incident-on-separate-machines). That page says [how each figure is counted](../bench/README.md#where-the-time-goes).
-Relays had 4 GB, 3,000 IOPS and 125 MiB/s, in zones 40, 80 and 120 ms apart. Traffic crossed tunnels that use the machines' own cores, and the relays' processors differed by a factor of 1.8.
-All 216 parts of the history passed the fleet's checker. The second checker ran only in the rehearsal. Both runs together took 234 core-hours.
+The nodes and phones were `62b26b7d`, played once with seed 81025 by the steps of [`bench/machines`](../bench/README.md#the-incident-on-separate-machines). That page says [how each figure is counted](../bench/README.md#where-the-time-goes).
+Relays had 4 GB, 3,000 IOPS and 125 MiB/s, in zones 40, 80 and 120 ms apart. Traffic crossed tunnels that use the machines' own cores, and the relays' processors differed by a factor of 1.9. Each node's metrics were read every 5 s, and three relays and a driver were profiled throughout.
+All 54 parts of the history passed the fleet's checker. The second checker was not run.
 
-### The answer
+A rehearsal at a hundredth of the size, on 15 small machines, tried the scripts first, as far as the incident's end. There a relay went on releasing under `cut_direct`, and went stale under `cut_authority`, as it should. Both runs together took 41 core-hours.
 
-**The tail comes from one thread on a slow machine, while other cores are idle.** The phases took 888 s, for a limit of 366 s. Most of that limit is their own schedule.
+## The answer
 
-- **In the muster, the busiest thread of the median relay ran 82% of the time, and 31% of all cores idled behind it.** Postern computed on 14% of the cores. The hardware could do that minute's work in 7 s.
-- **One relay had 77% of the slowest reconnects' wait.** Its host took 60% of its cores, and it served half as many bundles as the median relay. Its phones stayed, for up to 48 s. So work must use more threads, and leave a slow machine.
-- **The fill is the furthest from its limit: 246 s for 35.** A third of the relays were done at 161 s. The last ones all waited, most likely for `relay:south:7`. Its thread was full from start to end, its host took half of its cores for three minutes, and the driver warned of a send that it had not answered. The longest accept took 184 s.
-- **The incident's tail is its faults.** The slowest phone, at 42 s, had the custodians `north:0`, `south:0` and `west:0`: an old disk, a death and a full thread.
-- **Repair and set-up wait.** In `recovery`, 94 s of repair left 63% of the relays' cores idle for messages. The joins took 111 s and the grants 135 s, and the authority's busiest thread ran 69% of the set-up.
-- **The machines take over a third for themselves.** In the muster, hosts stole 17% of the cores, and 21% went on packets outside Postern, which includes the tunnels.
-- **A run on such machines says little about a change.** The muster's p99 was 2.4 s here, and 18.7 s in an earlier run of the same release with seed 70110. Compare builds with [`bench/muster`](slow-machines-on-one.md), or in turn on the same machines.
+**The muster meets its targets. The incident does not, and its tail is now at the heirs,** the relays that have just taken over a dead one's partitions.
 
-### What the tables get wrong
+| the incident's slowest 1% | phones | longest, s |
+| --- | --- | --- |
+| They came in the first rush, and most stayed at an heir whose thread was full | 104 | 5.9 |
+| Their mailbox's only whole copy was on the relay that hung | 91 | 25.7 |
+| They knew only former custodians, and had to ask the way | 11 | 7.1 |
+| Others | 44 | 6.0 |
 
-- `fill` *took* 398 s, but 25 s of that are repair, and 128 s are the benchmark's own, in which it copies a disk and empties the caches.
+- **An heir repairs and serves on one thread.** `west:0` inherited partitions 6 s before the incident. Taking in 120,000 bundles a second used 0.85 of a core, or 7 µs each. In the rush it handed phones 6,000 to 17,000 bundles a second, where others handed 30,000 to 50,000.
+  It was a custodian of 88 of the 104. The longest wait in its line was 3.2 s, yet 83 of the 104 were never sent on.
+- **Then the drains starve the repair.** From second 22 to 58, `west:0` repaired only 2,000 to 7,000 bundles a second, and its partitions that were not whole went from 71 to 63. `west:1` had the same job, lost its phones to the cut, and was done at second 51.
+  So when `north:0` came back on its old disk and `south:1` hung, 28 partitions had no whole copy that answered. Their phones waited until second 56, since the dead-man timer had killed `south:1`, and its start took 5 s.
+- **An honest phone can queue behind the thieves.** From second 26 on, each of the four relays that we looked at had 500 to 620 strangers waiting, and served 105 a second. That began with the revocation.
+  A phone whose partition has moved has its Noise call reset by the former custodian, most likely for lack of its card. It dials again with TLS, as a stranger, and got no handshake in these traces. It also tries its two silent custodians for 3 to 4 s before it asks anyone else.
+- **When a zone dies, its phones all go to the nearer zone.** `south:4` went from 6,000 phones to 12,000 in 15 s, while `north:2` stayed near 6,300. All 4,800 accepts of over a second were due in the first 14 s.
+- **Phones with no mail are sent on.** When all connected phones ask for a verdict at once, as at each `settle`, they count as a line. The finale delivered nothing, and had 25,509 dismissals as `busy`.
+- **A relay still uses one of its four cores.** In the muster its serving thread took 0.35 to 0.62 of a core, and all its threads 0.6 to 1.0. That is 25 µs for each bundle. The serving thread's profile is flat: `tick_sessions` leads with 5%.
+- The revocation of 7,500 phones took 12.2 s, where 0.6.0 took 9.7 s for 30,000. That is not traced.
+
+### What this run cannot say
+
+- **It is no comparison with 0.6.0,** which did not play on these machines. Hosts took 8% of the relays' cores in the muster, and a third of one relay's. In 0.6.0's run they took 17%, and 60% of one relay's. An earlier quarter on quiet hosts had a p99 of [0.34 s](national-on-machines.md#a-quarter-of-the-fleet-before-and-after) there.
+- The incident's faults cover a larger share of the mailboxes on 15 relays than on 60. But at full size four times as many thieves dial each relay.
+- `fill` *took* 264 s, but 131 s of that are the benchmark's own, in which it waits for quiet disks, copies one and empties the caches.
 - The limit counts no repair, and nothing for the set-up. Its 4.7 µs for a drained bundle is the best that we have measured, and its other two costs are reasoned.
-- Each driver began a phase by its own clock, some 60 ms apart. So the first live deliveries of a phase could count in the one before, which put some relays' ends past the end of their phase. Drivers now agree on the start.
-  For this table we replaced those ends by the relay's last slow reconnect, or else by the schedule's end: for 27 relays in `connect`, 28 in `steady` and 33 in `muster`, and we dropped those of `recovery`. So the muster's half and 90% may be too early. Its last end is right.
-  The live deliveries of `connect` and `recovery` are such strays.
+- An heir or a relay on an old disk does not count as under a fault while it catches up.
 
 ## The tables
 
-`national`, seed 71071, 400,000 phones. Machines: relay 60 of 4 cores, authority 3 of 4 cores, driver 36 of 8 cores.
+`national`, seed 81025, 100,000 phones. Machines: relay 15 of 4 cores, authority 3 of 4 cores, driver 9 of 8 cores.
 
 ### Time, in seconds
 
 | phase | took | limit | by its schedule | by the cores | by the disks | half of the relays done | 90% | the last | the tail |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Set-up | 277 |  |  |  |  |  |  |  |  |
-| `fill` | 398.4 | 35.3 | 0.0 | 29.2 | 35.3 | 183.7 | 245.7 | 245.7 | 0.0 |
-| `connect` | 11.3 | 10.0 | 10.0 | 0.0 | 0.0 | 10.1 | 10.1 | 10.2 | 0.1 |
-| `steady` | 61.4 | 60.0 | 60.0 | 0.2 | 0.1 | 60.1 | 60.2 | 60.2 | 0.0 |
-| `lead-in` | 66.2 | 66.0 | 66.0 | 0.2 | 0.1 | 66.3 | 66.4 | 66.5 | 0.1 |
-| `incident` | 80.3 | 75.0 | 75.0 | 1.5 | 3.8 | 75.2 | 75.4 | 75.5 | 0.1 |
-| `recovery` | 95.0 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
-| `muster` | 75.8 | 60.0 | 60.0 | 2.6 | 7.0 | 61.0 | 69.1 | 75.3 | 6.2 |
-| `redial` | 64.6 | 60.0 | 60.0 | 0.4 | 0.1 | 60.4 | 60.5 | 60.6 | 0.1 |
-| `return` | 28.0 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
-| `finale` | 7.5 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
-| All phases | 888 | 366 |  |  |  |  |  |  |  |
+| Set-up | 76 |  |  |  |  |  |  |  |  |
+| `fill` | 263.6 | 35.4 | 0.0 | 29.2 | 35.4 | 125.7 | 131.2 | 131.2 | 0.0 |
+| `connect` | 10.6 | 10.0 | 10.0 | 0.1 | 0.0 | 10.1 | 10.2 | 10.2 | 0.0 |
+| `steady` | 60.8 | 60.0 | 60.0 | 0.2 | 0.1 | 60.0 | 60.1 | 60.1 | 0.0 |
+| `lead-in` | 66.3 | 66.0 | 66.0 | 0.2 | 0.1 | 66.1 | 66.1 | 66.2 | 0.0 |
+| `incident` | 79.6 | 75.0 | 75.0 | 1.5 | 3.8 | 75.2 | 75.4 | 75.4 | 0.0 |
+| `recovery` | 86.9 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `muster` | 63.6 | 60.0 | 60.0 | 2.6 | 7.0 | 60.2 | 61.3 | 61.7 | 0.5 |
+| `redial` | 65.1 | 60.0 | 60.0 | 0.4 | 0.1 | 60.1 | 60.3 | 60.3 | 0.0 |
+| `return` | 19.7 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `finale` | 4.2 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| All phases | 721 | 366 |  |  |  |  |  |  |  |
 
 ### Requests, in seconds: the median; the p99; the longest
 
 | phase | reconnect | accept | live delivery | driver lag | the slowest 1% of reconnects waited for, in the mean |
 | --- | --- | --- | --- | --- | --- |
-| `fill` |  | 0.12; 2.29; 183.63 |  |  |  |
-| `connect` | 0.06; 0.14; 0.33 |  | 0.08; 0.21; 0.21 | 0.00; 0.00; 0.04 | verdict 0.08, handshake 0.03, connect 0.03, close 0.01, redirect 0.00 |
-| `steady` |  | 0.07; 0.13; 0.36 | 0.06; 0.14; 0.81 | 0.00; 0.01; 0.06 |  |
-| `lead-in` |  | 0.08; 0.21; 1.32 | 0.07; 0.20; 9.68 | 0.00; 0.01; 0.08 |  |
-| `incident` | 0.20; 3.83; 41.88 | 0.11; 3.18; 38.01 | 0.11; 12.48; 38.83 | 0.00; 0.09; 1.25 | mail 2.11, driver 1.66, dial 0.97, handshake 0.53, more 0.29 |
-| `recovery` |  |  | 0.09; 0.62; 0.62 | 0.07; 0.34; 0.43 |  |
-| `muster` | 0.17; 2.40; 47.55 | 0.14; 2.41; 22.02 | 0.14; 2.91; 27.28 | 0.00; 0.04; 0.28 | mail 6.17, dial 0.62, handshake 0.22, connect 0.12, driver 0.11 |
-| `redial` | 0.13; 1.08; 3.68 | 0.14; 3.23; 11.09 | 0.14; 5.61; 13.77 | 0.00; 0.01; 0.21 | verdict 0.75, dial 0.38, handshake 0.23, connect 0.10, mail 0.07 |
+| `fill` |  | 0.15; 1.24; 14.17 |  |  |  |
+| `connect` | 0.05; 0.13; 0.30 |  |  | 0.00; 0.00; 0.00 | verdict 0.08, handshake 0.06, connect 0.05, dial 0.00, driver 0.00 |
+| `steady` |  | 0.05; 0.13; 0.30 | 0.05; 0.12; 0.31 | 0.00; 0.00; 0.02 |  |
+| `lead-in` |  | 0.06; 0.21; 0.71 | 0.06; 0.19; 1.16 | 0.00; 0.00; 0.04 |  |
+| `incident` | 0.36; 3.52; 25.74 | 0.15; 0.71; 5.37 | 0.15; 1.91; 33.52 | 0.00; 0.07; 0.34 | more 2.89, mail 1.78, dial 1.45, handshake 0.53, grants 0.41 |
+| `recovery` |  |  |  | 0.02; 0.10; 0.13 |  |
+| `muster` | 0.11; 0.74; 3.57 | 0.08; 0.24; 0.84 | 0.08; 0.26; 0.76 | 0.00; 0.01; 0.04 | mail 0.66, handshake 0.12, connect 0.10, dial 0.05, driver 0.04 |
+| `redial` | 0.08; 0.45; 0.92 | 0.08; 2.28; 6.20 | 0.09; 3.48; 14.24 | 0.00; 0.00; 0.06 | verdict 0.17, handshake 0.13, connect 0.11, dial 0.11, mail 0.02 |
 | `return` |  |  |  |  |  |
 | `finale` |  |  |  |  |  |
 
@@ -81,87 +92,116 @@ All 216 parts of the history passed the fleet's checker. The second checker ran 
 
 | phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a batch | idle, for a thread | idle, for the disk | idle, for a fault | the busiest thread ran: median; most |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Set-up | 2% | 1% | 7% | 1% | 8% | 13% | 65% | 0% | 3% | 0% | 0% | 15%; 47% |
-| `fill` | 10% | 3% | 16% | 6% | 14% | 30% | 22% | 0% | 1% | 0% | 0% | 57%; 99% |
-| `connect` | 5% | 2% | 12% | 4% | 16% | 22% | 35% | 0% | 3% | 0% | 0% | 38%; 68% |
-| `steady` | 4% | 2% | 15% | 4% | 16% | 24% | 33% | 0% | 1% | 0% | 0% | 42%; 62% |
-| `lead-in` | 4% | 2% | 15% | 4% | 19% | 24% | 29% | 0% | 1% | 0% | 1% | 43%; 63% |
-| `incident` | 12% | 4% | 20% | 4% | 18% | 30% | 9% | 1% | 0% | 0% | 2% | 76%; 98% |
-| `recovery` | 3% | 1% | 6% | 2% | 8% | 12% | 63% | 1% | 3% | 1% | 0% | 14%; 62% |
-| `muster` | 14% | 4% | 21% | 6% | 17% | 31% | 5% | 2% | 0% | 0% | 0% | 82%; 100% |
-| `redial` | 8% | 2% | 17% | 2% | 13% | 21% | 2% | 7% | 0% | 0% | 27% | 64%; 93% |
-| `return` | 11% | 2% | 14% | 6% | 11% | 31% | 23% | 2% | 1% | 1% | 1% | 53%; 85% |
-| `finale` | 12% | 4% | 19% | 2% | 12% | 32% | 19% | 0% | 0% | 0% | 0% | 64%; 94% |
+| Set-up | 4% | 2% | 10% | 1% | 2% | 22% | 56% | 1% | 2% | 0% | 0% | 27%; 36% |
+| `fill` | 16% | 4% | 22% | 9% | 4% | 31% | 2% | 11% | 1% | 0% | 0% | 68%; 89% |
+| `connect` | 4% | 2% | 13% | 3% | 4% | 25% | 45% | 2% | 1% | 0% | 0% | 34%; 56% |
+| `steady` | 4% | 2% | 16% | 3% | 7% | 26% | 28% | 14% | 0% | 0% | 0% | 39%; 48% |
+| `lead-in` | 5% | 2% | 16% | 3% | 6% | 23% | 14% | 23% | 2% | 0% | 6% | 37%; 55% |
+| `incident` | 14% | 4% | 23% | 6% | 10% | 23% | 1% | 9% | 0% | 0% | 10% | 69%; 98% |
+| `recovery` | 6% | 1% | 6% | 12% | 3% | 16% | 31% | 9% | 10% | 6% | 0% | 19%; 65% |
+| `muster` | 14% | 4% | 26% | 4% | 8% | 27% | 0% | 17% | 0% | 0% | 0% | 62%; 90% |
+| `redial` | 9% | 3% | 20% | 3% | 4% | 20% | 0% | 14% | 0% | 0% | 28% | 49%; 78% |
+| `return` | 13% | 3% | 17% | 7% | 2% | 32% | 1% | 23% | 1% | 1% | 1% | 54%; 66% |
+| `finale` | 17% | 6% | 26% | 3% | 2% | 31% | 0% | 15% | 0% | 0% | 0% | 71%; 90% |
 
 ### Authority nodes: shares of all cores, until 90% of the relays were done
 
-| phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a thread | idle, for a fault | the busiest thread ran: median; most |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Set-up | 11% | 3% | 7% | 1% | 7% | 19% | 36% | 18% | 0% | 16%; 69% |
-| `fill` | 1% | 0% | 3% | 0% | 3% | 5% | 41% | 46% | 0% | 2%; 12% |
-| `connect` | 1% | 1% | 3% | 0% | 4% | 6% | 40% | 45% | 0% | 3%; 16% |
-| `steady` | 1% | 0% | 3% | 0% | 3% | 5% | 44% | 43% | 0% | 3%; 13% |
-| `lead-in` | 2% | 1% | 4% | 0% | 5% | 6% | 42% | 41% | 0% | 4%; 16% |
-| `incident` | 8% | 1% | 5% | 0% | 8% | 11% | 42% | 25% | 0% | 8%; 38% |
-| `recovery` | 5% | 1% | 4% | 0% | 5% | 9% | 31% | 46% | 0% | 3%; 31% |
-| `muster` | 1% | 1% | 5% | 0% | 6% | 8% | 45% | 35% | 0% | 4%; 23% |
-| `redial` | 1% | 0% | 4% | 0% | 3% | 6% | 35% | 19% | 32% | 3%; 17% |
-| `return` | 16% | 2% | 4% | 0% | 4% | 12% | 22% | 39% | 2% | 12%; 56% |
-| `finale` | 19% | 1% | 3% | 0% | 2% | 8% | 15% | 51% | 0% | 4%; 69% |
+| phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a thread | idle, for the disk | idle, for a fault | the busiest thread ran: median; most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up | 9% | 4% | 7% | 1% | 2% | 19% | 21% | 33% | 3% | 0% | 14%; 60% |
+| `fill` | 1% | 0% | 2% | 0% | 0% | 3% | 48% | 45% | 0% | 0% | 2%; 7% |
+| `connect` | 1% | 0% | 1% | 0% | 0% | 4% | 54% | 39% | 0% | 0% | 2%; 10% |
+| `steady` | 1% | 0% | 2% | 0% | 0% | 4% | 45% | 47% | 0% | 0% | 2%; 9% |
+| `lead-in` | 2% | 0% | 2% | 0% | 1% | 4% | 47% | 45% | 0% | 0% | 2%; 10% |
+| `incident` | 7% | 1% | 3% | 0% | 4% | 8% | 34% | 42% | 0% | 0% | 3%; 28% |
+| `recovery` | 3% | 1% | 3% | 0% | 4% | 9% | 39% | 42% | 0% | 0% | 3%; 26% |
+| `muster` | 1% | 1% | 2% | 0% | 2% | 4% | 43% | 46% | 0% | 0% | 3%; 9% |
+| `redial` | 1% | 0% | 2% | 0% | 2% | 5% | 35% | 22% | 0% | 32% | 3%; 15% |
+| `return` | 15% | 2% | 2% | 0% | 0% | 12% | 21% | 47% | 0% | 2% | 7%; 52% |
+| `finale` | 10% | 1% | 2% | 0% | 0% | 12% | 12% | 63% | 0% | 0% | 5%; 45% |
 
 ### Drivers: shares of all cores, until 90% of the relays were done
 
-| phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a batch | idle, for a thread | idle, for the disk | idle, for a fault | the busiest thread ran: median; most |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Set-up | 3% | 1% | 4% | 0% | 7% | 9% | 26% | 45% | 5% | 0% | 0% | 10%; 20% |
-| `fill` | 12% | 2% | 6% | 0% | 8% | 24% | 24% | 23% | 0% | 0% | 0% | 33%; 55% |
-| `connect` | 3% | 2% | 6% | 0% | 8% | 7% | 66% | 8% | 0% | 0% | 0% | 8%; 30% |
-| `steady` | 4% | 2% | 7% | 0% | 10% | 12% | 65% | 0% | 0% | 0% | 0% | 15%; 35% |
-| `lead-in` | 4% | 2% | 7% | 0% | 15% | 13% | 59% | 0% | 0% | 0% | 0% | 18%; 34% |
-| `incident` | 14% | 4% | 13% | 0% | 17% | 20% | 32% | 0% | 0% | 0% | 0% | 37%; 81% |
-| `recovery` | 1% | 1% | 3% | 0% | 4% | 3% | 63% | 25% | 0% | 0% | 0% | 3%; 12% |
-| `muster` | 19% | 5% | 12% | 0% | 17% | 21% | 26% | 0% | 0% | 0% | 0% | 46%; 84% |
-| `redial` | 8% | 4% | 12% | 0% | 16% | 18% | 41% | 0% | 0% | 0% | 0% | 30%; 55% |
-| `return` | 4% | 2% | 8% | 0% | 10% | 13% | 61% | 0% | 0% | 0% | 0% | 18%; 36% |
-| `finale` | 9% | 5% | 16% | 0% | 12% | 21% | 34% | 0% | 0% | 1% | 2% | 35%; 58% |
+| phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a batch | idle, for a thread | idle, for a fault | the busiest thread ran: median; most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up | 11% | 3% | 7% | 0% | 6% | 19% | 23% | 27% | 5% | 0% | 27%; 36% |
+| `fill` | 22% | 4% | 8% | 0% | 11% | 25% | 19% | 9% | 0% | 0% | 42%; 77% |
+| `connect` | 3% | 1% | 5% | 0% | 1% | 6% | 74% | 10% | 0% | 0% | 7%; 10% |
+| `steady` | 4% | 1% | 6% | 0% | 1% | 12% | 76% | 0% | 0% | 0% | 13%; 18% |
+| `lead-in` | 4% | 1% | 6% | 0% | 1% | 11% | 77% | 0% | 0% | 0% | 13%; 17% |
+| `incident` | 16% | 4% | 14% | 0% | 8% | 21% | 38% | 0% | 0% | 0% | 35%; 83% |
+| `recovery` | 1% | 1% | 2% | 0% | 1% | 3% | 75% | 16% | 0% | 0% | 3%; 6% |
+| `muster` | 23% | 5% | 15% | 0% | 1% | 25% | 31% | 0% | 0% | 0% | 44%; 53% |
+| `redial` | 10% | 3% | 14% | 0% | 3% | 21% | 49% | 0% | 0% | 0% | 30%; 39% |
+| `return` | 7% | 3% | 11% | 0% | 3% | 17% | 60% | 0% | 0% | 0% | 22%; 27% |
+| `finale` | 14% | 5% | 24% | 0% | 3% | 25% | 26% | 0% | 0% | 3% | 48%; 59% |
 
 ### The last relays, if over a second late, in their last 30 s
 
 | phase | relay | done at, s | bundles, over the median | processor, over the median | stolen | its busiest thread ran | why |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `fill` | `relay:south:8` | 245.7 | 1.1 | 1.08 | 6% | 37% | waiting for others |
-| `fill` | `relay:south:17` | 245.7 | 1.0 | 0.86 | 19% | 42% | waiting for others |
-| `fill` | `relay:south:3` | 245.7 | 1.2 | 0.99 | 4% | 25% | waiting for others |
-| `fill` | `relay:south:5` | 245.7 | 1.1 | 1.43 | 2% | 25% | waiting for others |
-| `fill` | `relay:south:16` | 245.7 | 1.0 | 1.07 | 17% | 44% | waiting for others |
-| `fill` | `relay:south:2` | 245.7 | 1.1 | 0.86 | 0% | 22% | waiting for others |
-| `muster` | `relay:north:2` | 75.3 | 0.5 | 1.43 | 61% | 100% | a slower machine; one thread was full |
-| `muster` | `relay:south:4` | 70.1 | 1.1 | 1.11 | 9% | 91% | one thread was full |
-| `muster` | `relay:west:4` | 70.0 | 1.0 | 0.88 | 24% | 87% | a slower machine; one thread was full |
-| `muster` | `relay:west:3` | 69.8 | 1.1 | 1.16 | 5% | 76% | waiting for others |
-| `muster` | `relay:south:2` | 69.5 | 0.9 | 0.86 | 43% | 93% | a slower machine; one thread was full |
-| `muster` | `relay:north:0` | 69.4 | 1.0 | 1.35 | 9% | 80% | waiting for others |
+| `fill` | `relay:north:4` | 131.2 | 1.0 | 0.67 | 0% | 34% | a slower machine |
+| `fill` | `relay:north:2` | 131.2 | 0.9 | 1.10 | 1% | 39% | waiting for others |
+| `muster` | `relay:south:4` | 61.7 | 1.0 | 0.59 | 18% | 79% | a slower machine |
+| `muster` | `relay:south:0` | 61.3 | 1.1 | 0.70 | 2% | 66% | a slower machine |
 
 ### Where the slowest 1% of reconnects waited, if their p99 is over a second
 
 | phase | relay | part of their wait | bundles, over the median | processor, over the median | stolen | its busiest thread ran | why |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `incident` | `relay:north:0` | 13% | 1.1 | 1.35 | 25% | 89% | a fault (rollback, start); a slower machine; one thread was full |
-| `incident` | `relay:west:0` | 11% | 1.1 | 0.94 | 5% | 91% | one thread was full |
-| `incident` | `relay:south:1` | 10% | 0.7 | 0.94 | 14% | 82% | a fault (pause, resume) |
-| `incident` | `relay:south:0` | 8% | 0.2 | 1.30 | 3% | 29% | a fault (kill, start) |
-| `muster` | `relay:north:2` | 77% | 0.5 | 1.43 | 60% | 100% | a slower machine; one thread was full |
-| `muster` | `relay:north:6` | 7% | 0.8 | 1.44 | 44% | 99% | a slower machine; one thread was full |
-| `muster` | `relay:west:5` | 7% | 0.8 | 0.91 | 51% | 99% | a slower machine; one thread was full |
-| `muster` | `relay:south:3` | 2% | 1.1 | 0.99 | 23% | 88% | a slower machine; one thread was full |
-| `redial` | `relay:south:2` | 12% | 1.1 | 0.86 | 45% | 92% | a slower machine; one thread was full |
-| `redial` | `relay:south:4` | 8% | 1.4 | 1.11 | 10% | 90% | one thread was full |
-| `redial` | `relay:south:5` | 7% | 1.2 | 1.43 | 4% | 57% | waiting for others |
-| `redial` | `relay:north:2` | 7% | 0.4 | 1.43 | 62% | 93% | a slower machine; one thread was full |
+| `incident` | `relay:west:0` | 33% | 0.5 | 1.13 | 18% | 98% | one thread was full |
+| `incident` | `relay:south:1` | 33% | 0.6 | 0.81 | 6% | 62% | a fault (pause, resume) |
+| `incident` | `relay:north:0` | 21% | 1.2 | 1.11 | 0% | 64% | a fault (rollback, start) |
+| `incident` | `relay:south:0` | 3% | 0.2 | 0.70 | 2% | 26% | a fault (kill, start); a slower machine |
 
-## After the workers and the choice of a custodian
+### The slowest 1% of reconnects, by the most custodians that were under a fault at once
 
-`bench/muster slow --seed 7301` on one machine, three runs of each build in turn. [The manual](../docs/performance.md#the-whole-fleet-on-slow-machines) has each run. The full table by cause needs separate machines, and has not been taken again.
+| phase | custodians | reconnects | median, s | longest |
+| --- | --- | --- | --- | --- |
+| `incident` | 0 | 101 | 4.18 | 6.24 |
+| `incident` | 1 | 116 | 11.40 | 25.73 |
+| `incident` | 2 | 33 | 4.65 | 7.11 |
+| `muster` | 0 | 725 | 0.87 | 3.57 |
+| `redial` | 0 | 1 | 0.49 | 0.49 |
+| `redial` | 1 | 924 | 0.51 | 0.92 |
+
+### What made phones try again
+
+| phase | handshakes | setbacks |
+| --- | --- | --- |
+| `fill` | 515,213 | `redirected` 6,011, `dismissed: busy` 3,832, `resubmit` 14, `body_missing` 4 |
+| `connect` | 20,313 | `redirected` 313 |
+| `lead-in` | 5,178 | `resubmit` 214, `directory_behind` 109 |
+| `incident` | 113,330 | `dismissed: busy` 13,775, `delayed: checkpoint_stale` 13,094, `resubmit` 7,475, `redirected` 3,702, `delayed: not_whole` 3,027, `dismissed: not_custodian` 2,409, `dismissed: sender_revoked` 704, `recipient_revoked` 452, `directory_behind` 206, `delayed: no_second_zone` 156, `no_second_zone` 115, `dismissed: starting` 79, `body_missing` 1 |
+| `recovery` | 14,602 | `dismissed: not_custodian` 1,279, `redirected` 1,279, `dismissed: busy` 103, `delayed: not_whole` 2 |
+| `muster` | 142,541 | `resubmit` 10,169, `redirected` 7,340, `dismissed: busy` 7,008, `recipient_revoked` 63 |
+| `redial` | 209,654 | `dismissed: busy` 32,965, `redirected` 2,357, `resubmit` 64, `body_missing` 1 |
+| `return` | 59,236 | `dismissed: busy` 15,757, `delayed: no_second_zone` 322, `redirected` 81, `dismissed: starting` 1, `resubmit` 1 |
+| `finale` | 40,419 | `dismissed: busy` 25,509, `dismissed: sender_revoked` 6,075, `redirected` 785 |
+
+### Each relay: the share that was stolen; the cores that its serving thread used; those of all its threads
+
+| relay | processor, over the median | `incident` | `muster` | `redial` |
+| --- | --- | --- | --- | --- |
+| `relay:north:0` | 1.11 | 0%; 0.50; 0.96 | 0%; 0.42; 0.71 | 1%; 0.44; 0.66 |
+| `relay:north:1` | 0.58 | 0%; 0.38; 0.63 | 0%; 0.41; 0.75 | 1%; 0.40; 0.61 |
+| `relay:north:2` | 1.10 | 6%; 0.53; 0.95 | 8%; 0.54; 0.92 | 5%; 0.51; 0.75 |
+| `relay:north:3` | 1.12 | 15%; 0.57; 0.99 | 4%; 0.47; 0.81 | 2%; 0.41; 0.62 |
+| `relay:north:4` | 0.67 | 28%; 0.61; 1.04 | 16%; 0.54; 0.93 | 10%; 0.50; 0.76 |
+| `relay:south:0` | 0.70 | 2%; 0.19; 0.46 | 2%; 0.48; 0.81 | 3%; 0.60; 0.88 |
+| `relay:south:1` | 0.81 | 6%; 0.47; 0.92 | 1%; 0.45; 0.77 | 1%; 0.54; 0.81 |
+| `relay:south:2` | 1.10 | 1%; 0.51; 0.89 | 0%; 0.35; 0.60 | 0%; 0.43; 0.64 |
+| `relay:south:3` | 0.73 | 5%; 0.57; 0.99 | 3%; 0.45; 0.76 | 3%; 0.56; 0.83 |
+| `relay:south:4` | 0.59 | 28%; 0.61; 1.06 | 18%; 0.50; 0.85 | 10%; 0.59; 0.87 |
+| `relay:west:0` | 1.13 | 18%; 0.81; 1.29 | 1%; 0.62; 1.00 | 1%; 0.00; 0.00 |
+| `relay:west:1` | 1.00 | 12%; 0.67; 1.21 | 15%; 0.56; 0.96 | 1%; 0.00; 0.00 |
+| `relay:west:2` | 1.12 | 23%; 0.69; 1.20 | 33%; 0.60; 1.02 | 8%; 0.00; 0.00 |
+| `relay:west:3` | 1.06 | 0%; 0.37; 0.67 | 0%; 0.38; 0.66 | 1%; 0.00; 0.00 |
+| `relay:west:4` | 0.64 | 1%; 0.00; 0.00 | 15%; 0.51; 0.89 | 9%; 0.00; 0.00 |
+
+## Slow machines on one, after the workers and the choice of a custodian
+
+`bench/muster slow --seed 7301` on one machine, three runs of each build in turn. That build also had a wider first placement, which has since been taken back.
 
 | median | 0.6.0 | the build |
 | --- | --- | --- |

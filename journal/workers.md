@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 60 machines each relay used one of its four cores, and the muster's tail came from [that one thread](where-the-time-goes.md). In `bench/muster slow` a thread has 0.3 of a core, and the serving thread needed about 0.5.
+On 60 machines each relay used one of its four cores, and the muster's tail came from [that one thread](where-the-time-went-in-0.6.0.md). In `bench/muster slow` a thread has 0.3 of a core, and the serving thread needed about 0.5.
 
 ## Where the serving thread's time went
 
