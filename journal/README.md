@@ -168,6 +168,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the national tail came from](the-national-tail.md)
 - [A relay on all its cores](workers.md)
 - [The serving thread in the incident](serving-thread.md)
+- [Figures before 0.7.0](figures-before-0.7.0.md)
 - [Figures before 0.5.0](figures-before-0.5.0.md)
 - [The figures of release 0.1.0](figures-of-0.1.0.md)
 - [Timing the fixes of 0.3.0](checks-of-0.3.0.md)

@@ -14,7 +14,7 @@ One machine has one disk, no distance, and cores for a quarter of the fleet at m
 
 ## Method
 
-`bench/machines` played `35343266`. [Performance](../docs/performance.md#the-incident-on-separate-machines) has the figures. Relays died in silence, and the old disk was copied before anything was timed. Traffic crossed tunnels that used the machines' own cores.
+`bench/machines` played `35343266`. [Another page](figures-before-0.7.0.md#the-incident-on-separate-machines) has the figures. Relays died in silence, and the old disk was copied before anything was timed. Traffic crossed tunnels that used the machines' own cores.
 
 ## Six relays
 

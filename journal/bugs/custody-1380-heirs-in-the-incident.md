@@ -1,0 +1,7 @@
+# custody-1380: in the incident, phones wait for a relay that has just inherited their mailboxes (open)
+
+**Found by** [a quarter of the target on separate machines](../where-the-time-goes.md#the-answer), at `62b26b7d`. The reconnect p99 was 3.5 s, and the longest took 26 s.
+
+**Cause.** An heir repairs and serves on one thread. In the first rush its phones waited up to 6 s behind the repair. Then the drains starved the repair, so that some mailboxes still had only one whole copy when the relay with that copy hung.
+
+**Open.** No later build has played on separate machines.
