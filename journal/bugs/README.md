@@ -277,6 +277,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-1200 | closed | [a file was called damaged after relays refused it for a leaving](file-1200-damaged-after-a-refusal-for-a-leaving.md) | `a_file_that_relays_have_refused_for_a_leaving_is_not_called_damaged` |
 | file-1201 | closed | [a cancelled file stayed accepted after its recipient's restore](file-1201-cancelled-file-stays-accepted.md) | `so_it_does_if_the_file_is_cancelled_meanwhile`, `a_fenced_file_is_not_called_accepted_while_it_waits_for_a_receipt` |
 | file-1401 | closed | [`resend` left out a file that a damaged store had lost](file-1401-resend-leaves-out-a-lost-file.md) | `a_rescue_counts_only_the_whole_files_of_an_unsent_bundle` |
+| file-1403 | closed | [an unsent bundle could lose its files](file-1403-files-erased-ahead-of-their-unsent-bundle.md) | `a_file_that_ends_ahead_of_its_unconfirmed_bundle_is_kept_for_sending_again` |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
 | http-3 | closed | [a large upload's refusal was lost, and the APIs kept an expired certificate](http-3-lost-refusal-and-old-certificate.md) | [test_gateway_and_admin_api_keep_an_expired_certificate](../../regressions/tests/devices/test_gateway_and_admin_api_keep_an_expired_certificate.py), [test_refusal_of_a_large_upload_is_lost](../../regressions/tests/devices/test_refusal_of_a_large_upload_is_lost.py) |
@@ -917,6 +918,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-980 | closed | [a receipt was lost between two links](truth-980-receipt-lost-between-links.md) |  |
 | truth-1260 | closed | [a replaced value that could not be dated was only `maybe_late`](truth-1260-undated-replaced-value-is-only-maybe-late.md) | `an_undated_value_that_a_backup_sends_behind_its_successor_is_late`, `maybe_late` |
 | truth-1400 | closed | [a backup could call a value `superseded` that its original had sent](truth-1400-own-position-hides-a-sent-value.md) | `a_number_that_this_store_has_given_to_a_value_hides_no_other_copys_bundle` |
+| truth-1402 | **open** | [a newer backup sends what an older one has given up (open)](truth-1402-newer-backup-sends-what-an-older-gave-up.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |

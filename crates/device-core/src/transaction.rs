@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use postern_wire::{BootTime, Entropy};
+use postern_wire::{BootTime, Entropy, Time};
 
 use crate::clock::Clock;
 use crate::identity::Me;
-use crate::records::{Counters, Records};
-use crate::{Config, Event, Settings};
+use crate::records::{self, Counters, Records};
+use crate::{Config, Event, Result, Settings};
 
 /// The store, the time and the events of the present transaction. Between two, it serves for reading.
 pub(crate) struct Transaction {
@@ -33,6 +33,12 @@ impl Transaction {
     /// Whether receipts wait for the application.
     pub(crate) fn signs_late(&self) -> bool {
         self.settings.failover || self.signs_once_confirmed
+    }
+
+    /// When the store was last found to be a copy. That is 0 if it never was.
+    pub(crate) fn copied_at(&mut self) -> Result<Time> {
+        let search = self.records.find(&records::orphan_search())?;
+        Ok(search.map(|it| it.copied_at(self.records.0.identity())).unwrap_or_default())
     }
 
     /// The application sees it only if the transaction commits.

@@ -135,7 +135,10 @@ pub(super) fn end(
     waiting: &Waiting,
     proof: Proof,
 ) -> Result<()> {
-    let is_unsent = waiting.meant_for == Some(proof.grant) && sent.number > proof.unsent_after;
+    // The copy that a backup was taken from may have given it a position, and a newer backup would send it from there.
+    let is_restored = sent.dates.queued_after < s.tx.copied_at()?;
+    let is_unsent =
+        waiting.meant_for == Some(proof.grant) && sent.number > proof.unsent_after && !is_restored;
     let word = if is_unsent { State::Superseded } else { State::Unknown };
     match sent.dates.latest_expiry() <= s.passed() {
         true => settle(s, id, |_| word),

@@ -101,6 +101,20 @@ fn a_number_that_this_store_has_given_to_a_value_hides_no_other_copys_bundle() {
     }
 }
 
+/// truth-1402.
+#[test]
+fn a_backup_that_knows_of_its_restore_does_not_call_superseded_what_a_newer_one_may_send() {
+    let (authority, mut alice, ..) = pair();
+    alice.post(&authority);
+    let first = report(&mut alice, "at 1");
+    alice.restore(alice.store.evident_copy());
+    report(&mut alice, "at 2");
+    alice.connect(&authority, Mode::SendOnly);
+    answer(&mut alice, with_last_position(0));
+    alice.post_on_link();
+    assert_eq!(alice.state(first), State::Unknown);
+}
+
 #[test]
 fn a_value_behind_one_that_nothing_has_replaced_is_superseded_all_the_same() {
     let (authority, mut alice, mut bob, _) = pair();

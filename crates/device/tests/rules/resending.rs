@@ -174,3 +174,31 @@ fn it_makes_way_for_new_mail_only_once_its_outcome_is_confirmed_and_never_for_a_
         assert_eq!(alice.device.unsent().unwrap()[0].id == sent.id, is_resent);
     }
 }
+
+/// file-1403.
+#[test]
+fn a_file_that_ends_ahead_of_its_unconfirmed_bundle_is_kept_for_sending_again() {
+    let (authority, mut alice, _, _) = pair();
+    alice.wait(millis(600_000));
+    let sent = send_files(&mut alice, &["bob"], 1, 10);
+    alice.set_mode(Mode::SendOnly);
+    alice.answer(Down::Welcome(authority.stale_welcome("north", EPOCH, alice.time())));
+    let bundle = alice.submits();
+    alice.stored(&bundle);
+
+    alice.restart();
+    alice.connect(&authority, Mode::SendOnly);
+    let is_piece =
+        |it: &pb::Submit| postern_wire::Header::parse(&it.envelopes[0].envelope).unwrap().file.is_some();
+    let pieces = Vec::from_iter(alice.submits().into_iter().filter(is_piece));
+    assert_eq!(pieces.len(), 1);
+    alice.stored(&pieces);
+    alice.set_mode(Mode::Offline);
+    alice.wait(2 * HOUR);
+    alice.connect(&authority, Mode::SendOnly);
+    alice.post_on_link();
+    alice.wait(millis(2_000));
+    crate::custodians_word::answer(&mut alice, crate::custodians_word::vouched(true));
+    let kept = Vec::from_iter(alice.device.unsent().unwrap().into_iter().map(|it| (it.id, it.files)));
+    assert_eq!(kept, [(sent.id, 1)]);
+}

@@ -396,10 +396,7 @@ impl Inbox {
     /// both. So only a device that has forgotten nothing knows that it has never had the file.
     fn end_fenced_file(&mut self, tx: &mut Transaction, number: u64, fault: pb::FileFault) -> Result<()> {
         let Some(file) = self.files.stored.coming.get(&number) else { return Ok(()) };
-        let copied_at =
-            tx.records.find(&records::orphan_search())?.map(|it| it.copied_at(tx.records.0.identity()));
-        let restored_at =
-            self.receiving(file.lane.other_lane()).lateness.forgotten_by.max(copied_at.unwrap_or_default());
+        let restored_at = self.receiving(file.lane.other_lane()).lateness.forgotten_by.max(tx.copied_at()?);
         let is_in_doubt = fault == pb::FileFault::Damaged && restored_at > file.queued_after;
         self.end_file(tx, number, if is_in_doubt { FileState::Unknown } else { fault.into() })
     }

@@ -255,22 +255,28 @@ fn change(s: &mut Sender, id: FileCopyId, edit: impl FnOnce(&mut FileCopy)) -> R
         s.files.open.put(copy);
         s.files.open.set_left_behind(id, false);
     }
-    erase_if_unneeded(s, id, file)
+    let sent = s.tx.records.find(&records::sent_bundles().id(&file.bundle.0))?;
+    erase_if_unneeded(s, sent.as_ref(), id, file)
 }
 
 /// For a bundle that will get no more copies.
 pub(super) fn erase_unneeded(s: &mut Sender, sent: &SentBundle) -> Result<()> {
     course::files_of(sent, CopyId { bundle: sent.id(), index: 0 }).try_for_each(|id| {
         let file = s.tx.records.get(&id.file_key())?;
-        erase_if_unneeded(s, id, file)
+        erase_if_unneeded(s, Some(sent), id, file)
     })
 }
 
-fn erase_if_unneeded(s: &mut Sender, id: FileCopyId, mut file: SentFile) -> Result<()> {
+fn erase_if_unneeded(
+    s: &mut Sender,
+    sent: Option<&SentBundle>,
+    id: FileCopyId,
+    mut file: SentFile,
+) -> Result<()> {
     // The last copy is uploaded last.
     if file.staging.is_some()
         && s.files.open.of_same_file(id).rev().all(|it| it.accepted == it.pieces || it.course == NOT_TAKEN)
-        && !may_go_to_others(s, file.bundle)?
+        && !sent.map_or(Ok(false), |sent| may_go_again(s, sent))?
         && let Some(staging) = file.staging.take()
     {
         staging::erase_pieces(s.tx, staging)?;
@@ -279,9 +285,9 @@ fn erase_if_unneeded(s: &mut Sender, id: FileCopyId, mut file: SentFile) -> Resu
     Ok(())
 }
 
-fn may_go_to_others(s: &mut Sender, bundle: BundleId) -> Result<bool> {
-    let Some(sent) = s.tx.records.find(&records::sent_bundles().id(&bundle.0))? else { return Ok(false) };
-    Ok(awaits_joiners(s, &sent) || super::set_aside::is_kept(s.tx, &sent)?)
+/// A copy that is still queued can yet be set aside, though its files have ended or are accepted.
+fn may_go_again(s: &mut Sender, sent: &SentBundle) -> Result<bool> {
+    Ok(sent.queued > 0 || awaits_joiners(s, sent) || super::set_aside::is_kept(s.tx, sent)?)
 }
 
 fn end(s: &mut Sender, id: FileCopyId, word: FileState) -> Result<()> {
