@@ -106,6 +106,7 @@ pub(crate) struct Link {
     /// With `begin_arrivals`, present once the socket is.
     arrivals: Option<Box<dyn Arrivals>>,
     pub(crate) paused: bool,
+    pub(crate) is_favoured: bool,
     /// Why the link is over. Frames that came before are still handed up.
     pub(crate) failure: Option<io::Error>,
 
@@ -174,6 +175,7 @@ impl Link {
             read_bytes_max: READ_BYTES_MAX,
             arrivals: None,
             paused: false,
+            is_favoured: false,
             failure: None,
             readable: false,
             writable: false,
@@ -223,6 +225,7 @@ impl Link {
 
     pub(crate) fn class(&self) -> Class {
         match self.entry {
+            _ if self.is_favoured => Class::Hub,
             _ if !self.is_stranger => Class::of(self.service),
             Entry::Unsorted | Entry::Waiting => Class::Door,
             Entry::LetIn(class) => class,

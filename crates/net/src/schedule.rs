@@ -15,7 +15,10 @@ const NODE_VISIT_MAX: Duration = Duration::from_millis(10);
 pub(crate) enum Class {
     Lease,
     Node,
-    /// Devices and operators.
+    /// Devices that answer for a whole fleet's mail. With one visit a round of that fleet, their receipts would fall
+    /// seconds behind, and with those the credits for more.
+    Hub,
+    /// Other devices, and operators.
     Public,
     /// The rest are not trusted yet, and a storm of them must not stall those who are in. These have shown
     /// a good pass or knock, or ask for one of the authority's own services.

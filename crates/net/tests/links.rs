@@ -519,6 +519,34 @@ fn a_slice_ends_within_one_read_and_a_paused_device_is_not_heard_until_it_is_res
 }
 
 #[test]
+fn a_favoured_device_is_read_in_every_turn_beside_a_crowd() {
+    const FRAMES: usize = 12;
+    let (mut reactor, address) = listening();
+    let callers = Vec::from_iter((0..8).map(|_| {
+        let address = address.clone();
+        thread::spawn(move || {
+            let mut client = Client::connect(Service::Device, &address, &key(2), None, PATIENCE).unwrap();
+            client.receive().unwrap();
+            (0..FRAMES).for_each(|_| client.send(b"receipts").unwrap());
+            client
+        })
+    }));
+    let links = Vec::from_iter(callers.iter().map(|_| next_event(&mut reactor).link()));
+    links.iter().for_each(|link| reactor.trust(*link));
+    reactor.favour(links[3]);
+    links.iter().for_each(|link| reactor.send(*link, b"go"));
+    reactor.flush();
+    let _clients = Vec::from_iter(callers.into_iter().map(|it| it.join().unwrap()));
+    let (mut own, mut others) = (0, 0);
+    while own < FRAMES {
+        *if next_event(&mut reactor).link() == links[3] { &mut own } else { &mut others } += 1;
+        // The node takes longer over each frame than a slice lasts.
+        thread::sleep(Duration::from_millis(3));
+    }
+    assert!(others < 3 * FRAMES, "{others} frames of the others came first");
+}
+
+#[test]
 fn an_authority_node_reads_a_log_entry_of_any_length_and_a_relay_cannot_send_as_much() {
     let (server, long) = (Server::start(), vec![7; NODE_FRAME_BYTES_MAX + 1]);
     for (service, is_read) in [(Service::Raft, true), (Service::Peer, false)] {

@@ -197,6 +197,10 @@ impl Network for Reactor {
         self.join_to_node(link, address);
     }
 
+    fn favour(&mut self, link: LinkId) {
+        self.links.entry(link).and_modify(|link| link.is_favoured = !link.is_stranger);
+    }
+
     fn pause(&mut self, link: LinkId) {
         Self::pause(self, link);
     }

@@ -130,6 +130,9 @@ impl Delivering<'_> {
                 self.fence.tell(net, other, ToDevice::Verdict(verdict));
             }
         }
+        if self.custody.directory().is_hub(device) {
+            net.favour(link);
+        }
         let care = self.sessions.cutoffs.care_for(device);
         self.sessions.wake(link);
         let Some(session) = self.sessions.all.get_mut(&link) else { return Ok(()) };

@@ -93,6 +93,10 @@ impl<'a> Sockets<'a> {
         self.0.tolerate(link)
     }
 
+    pub(crate) fn favour(&mut self, link: LinkId) {
+        self.0.favour(link);
+    }
+
     pub(crate) fn pause(&mut self, link: LinkId) {
         self.0.pause(link);
     }

@@ -63,6 +63,10 @@ pub(crate) struct Compared {
 }
 
 impl Directory {
+    pub(crate) fn is_hub(&self, device: DeviceId) -> bool {
+        self.indexes.is_hub(device)
+    }
+
     /// For [`pb::Summary::heaps`]. `None` if there are so few edges that a summary should list them all.
     pub(crate) fn digest_heaps(&self, Compared { partition, mailbox }: Compared) -> Option<Bytes> {
         let Heaps(digests) = &self.indexes.shelf(partition)?.receipts;
