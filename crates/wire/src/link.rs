@@ -166,7 +166,7 @@ pub trait Network {
         self.reset(link);
     }
 
-    /// Reads a trusted device's link in every turn, however many others wait for theirs.
+    /// Reads and writes a trusted device's link in every turn, however many others wait for theirs.
     fn favour(&mut self, _link: LinkId) {}
 
     /// Hands up no more of an accepted link's frames until it is resumed. A network that cannot do so goes on.

@@ -18,13 +18,16 @@ pub(crate) struct Window {
     /// The last number that any reader has had.
     reached: u64,
     items: u64,
-    /// When that reader last asked for a page, and how far it had been by then.
-    mark: Option<(BootTime, u64)>,
+    /// When that reader got the page that it is working on, and how many new items that had.
+    in_hand: Option<(BootTime, u64)>,
+    /// The pages that it has finished since `items` was set. Its waits for more do not count, or a window that is too
+    /// small for a slow relay would make itself smaller.
+    finished: (Duration, u64),
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { reached: 0, items: ITEMS_MAX, mark: None }
+        Self { reached: 0, items: ITEMS_MAX, in_hand: None, finished: (Duration::ZERO, 0) }
     }
 }
 
@@ -37,18 +40,35 @@ impl Window {
     pub(crate) fn note_page(&mut self, now: BootTime, start: u64, last: u64) {
         let before = self.reached.max(start);
         self.reached = before.max(last);
-        if last <= before {
-            return;
+        if let Some((since, items)) = self.in_hand.take_if(|_| start >= before || last > before) {
+            self.finished = (self.finished.0 + (now - since), self.finished.1 + items);
         }
-        let (since, from) = *self.mark.get_or_insert((now, before));
-        if now - since >= MEASURED_FOR {
-            let pace = (before - from) as f64 / (now - since).as_secs_f64();
-            (self.items, self.mark) = ((pace as u64).clamp(ITEMS_MIN, ITEMS_MAX), Some((now, before)));
+        if self.finished.0 >= MEASURED_FOR {
+            let (time, items) = std::mem::take(&mut self.finished);
+            self.items = ((items as f64 / time.as_secs_f64()) as u64).clamp(ITEMS_MIN, ITEMS_MAX);
+        }
+        if last > before {
+            self.in_hand = Some((now, last - before));
         }
     }
 
     /// How much more ordinary mail may come.
     pub(super) fn room_bytes(&self, erased: u64, stored: u64) -> u64 {
         self.items.saturating_sub(stored.saturating_sub(self.reached.max(erased))) * ITEM_BYTES
+    }
+}
+
+#[test]
+fn it_follows_how_fast_the_reader_works_however_seldom_mail_comes() {
+    for (work_ms, items) in [(50, ITEMS_MAX), (400, 5_000), (2_000, ITEMS_MIN)] {
+        let mut window = Window::default();
+        for page in 0..10 {
+            let (got_at, last) = (BootTime(Duration::from_secs(3 * page)), 2_000 * (page + 1));
+            window.note_page(got_at, last - 2_000, last);
+            // A slower reader's page says nothing of it.
+            window.note_page(got_at, 0, 10);
+            window.note_page(got_at + Duration::from_millis(work_ms), last, last);
+        }
+        assert_eq!(window.room_bytes(0, 20_000), items * ITEM_BYTES, "{work_ms} ms a page");
     }
 }

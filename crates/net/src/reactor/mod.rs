@@ -344,7 +344,11 @@ impl Reactor {
             self.gathering.extend(is_new.then_some((self.turn_began, id)));
         } else {
             link.dirty = true;
-            if link.is_one_of_many() { self.dirty_devices.push_back(id) } else { self.dirty.push(id) }
+            match link.is_one_of_many() {
+                true if link.is_favoured => self.dirty_devices.push_front(id),
+                true => self.dirty_devices.push_back(id),
+                false => self.dirty.push(id),
+            }
         }
     }
 
