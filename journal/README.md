@@ -135,6 +135,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One set of timers for loopback and for 64 kbit/s](device-links.md)
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
+- [A hub's edges change in parts, and one rule lets everyone write to it](hubs-in-parts.md)
 - [Hubs: work for what changed, not for every grant](hubs.md)
 - [A relay compares only where a peer can have something to give](narrowed-merges.md)
 - [Cancelling a bundle](cancelling.md)

@@ -51,6 +51,28 @@ On that loaded machine, in one sitting, a backlog of 200,000 from 4,000 phones t
 
 Two consumers lost and repeated nothing of 360,000 reports, through two kills and a takeover, though at a far lower rate than the target.
 
+## At full size
+
+40,000 phones on ten cores, which the three relays, the phones and the gateway shared, on a machine at a load of 100 to 200. Those cores accepted only about 10,000 reports a second, so no run can show the target. One run each, and no link-time optimization.
+
+| confirmed a second | 40,000 phones, offered 16,000; 32,000 | 10,000 phones, the same | a backlog of a million, s |
+| --- | --- | --- | --- |
+| Before | 4,600; **520**, and 1,250 in another run | | 48 |
+| The relay reads a hub's link in every turn | 4,000; 3,900 | 10,000; 6,300 | 56 |
+| Also writes to it first, and the window goes by the reader's working time | 5,200; 5,700 | 12,300; 7,700 | 54 |
+
+Other changes to relays came between the rows, so no gain is shown alone.
+
+**The collapse.** For ten seconds at a time only urgent reports came. A relay visits each device's link once a round, for 2 ms at most, and a round of 13,000 busy phones takes a second. So the hub's receipts piled up unread, and its next credit lay behind them. A hub's link now has a slice of its own. This follows from the code and from the bursts' sizes, and was not traced.
+
+**The window.** The next run gave 4,600 a second for five seconds in a row, which is two of the smallest credits. The window was what the reader had taken in a second, and that was no more than the last window had let in. The reader's waits no longer count.
+
+**Valkey** took 13,000 a second live, from 2,000 connections that neither seal nor sign, and 110 s for the backlog. So the gateway has 0.4 of its live rate with 40,000 phones, and twice its rate for a backlog.
+
+**The drill,** in the second row with 10,000 phones, two consumers, two kills and a takeover, lost nothing of 320,000 reports and repeated none that was confirmed, at 7,100 a second.
+
+**Unexplained.** The very first run ended with 14 of 240,000 reports not come after a minute, and its history was not kept. Seven later runs had every report. In one of those a relay turned callers away at its limit of 20,000 open files, which could have kept a few phones from sending.
+
 ## Wrong guesses
 
 - That fewer bytes would do. With the first two changes the rate still fell to 1,500 a second once the disk was busy, for the commits of short pages.
@@ -59,6 +81,7 @@ Two consumers lost and repeated nothing of 360,000 reports, through two kills an
 
 ## What is left
 
+- After the phones had stopped sending, the gateway still got only 4,500 a second while they stayed online, against 20,000 with them offline. The relay then also passes each receipt on. Which of its limits binds is not known.
 - The sweep writes a thirty-second of the scattered tables each second. By estimate that takes over again at some ten million unexpired reports, and would then need levels.
 - One thread still opens each report's body, and stores it. The profile is flat, with a sixth in copying and comparing keys.
 - A stalled consumer's events go into blocks, at ten writes a byte. A new link reads all held receipts, and names only 20,000 edges as kept.
