@@ -58,7 +58,7 @@ The target is 1 s. The parts cost the command time, since each waits for the com
 
 ## What is left
 
-- The first entry still walks the hub's grants up to four times, to list the remainder and what is outdated. By the profile, that and the counts in a replacement's answer are most of what exceeds 1 s. A remainder that only names the hub would need no walk.
+- The first entry still walks the hub's grants up to four times, to list the remainder and what is outdated. By reading, that and the counts in a replacement's answer are most of what exceeds 1 s. A remainder that only names the hub would need no walk.
 - `--broken` names all that the phone has sent in one release, and a narrower fill all who drop out.
 - A hub's explicit grants reopen in one entry.
 - A rule for a mission that has a hub as a mere member, or two hubs, reviews all their edges and then goes round all devices.
