@@ -62,6 +62,8 @@ One run each, on 8 cores of a machine at a load of 180, where a relay at rest ha
 | It collects a report from each | 8,954 | 9,019 |
 | Its order to all, until accepted | 7,803 | 8,462 |
 
+A later run with 100,000 contacts, unchecked, on ten cores of a machine at a load of 200: an empty reconnect took 10 ms at the median and 20 at most. Others' p99 was 32 ms at rest, 24 while the hub redialled and 51 while a custodian restarted. Its order to all took 16 s. On `hub_alone 200000` the device's thread needs 105 µs a copy, with a flat profile, where 8 s for 400,000 leaves 20. It opens in 1.8 s.
+
 Seven planted mistakes each fail a test in `tests/logic/hubs.rs`: naming no edge, digests that never differ, the second answer's coverage, a shelf that misses a bundle, a missed card, a Hello from before what is remembered, and a missed fork.
 The third passed at first, since its test held the link back one step too late.
 
