@@ -193,6 +193,11 @@ fn deliveries_go_on_through_an_election_beside_a_slow_disk() {
 }
 
 #[test]
+fn a_revocation_does_not_lengthen_that_election() {
+    assert_eq!(play_twelve(Scene::SlowElectionAndTheft), [""; 0]);
+}
+
+#[test]
 fn relays_release_and_revoke_while_all_their_disks_stay_full() {
     assert_eq!(play_twelve(Scene::FullDisks), [""; 0]);
 }

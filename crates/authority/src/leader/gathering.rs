@@ -12,6 +12,7 @@ use postern_wire::{BootTime, LinkId, Message, RequestId, pb};
 
 use super::feeds::Feeds;
 use super::leases::send;
+use super::proposer::{Proposer, Ticket};
 use super::turn::Turn;
 use crate::shelf::Shelved;
 
@@ -53,6 +54,8 @@ pub(super) struct Gathering {
     /// The shelf's edition and whether the log was whole, when the keepers were last told all.
     told: Option<(u64, bool)>,
     has_taken_marks: bool,
+    /// A request whose hold is proposed, and not yet applied. Every later checkpoint follows that in the log, and has it.
+    held_ahead: Option<(RequestId, Ticket)>,
 }
 
 impl Gathering {
@@ -101,13 +104,34 @@ impl Gathering {
         self.awaited.is_empty() || self.patience_ends.is_some_and(|end| now >= end)
     }
 
+    pub(super) fn note_hold(&mut self, id: RequestId, ticket: Ticket) {
+        self.held_ahead = Some((id, ticket));
+    }
+
+    pub(super) fn is_holding(&self, log: &Proposer) -> bool {
+        self.held_ahead.is_some_and(|(_, ticket)| !log.is_applied(ticket))
+    }
+
+    /// Whether a checkpoint that is proposed now could lack that request's hold.
+    pub(super) fn is_unheld(&self, turn: &Turn, log: &Proposer, request: &Shelved) -> bool {
+        let is_ahead =
+            self.is_holding(log) && self.held_ahead.is_some_and(|(id, _)| id == request.operation.id);
+        request.is_unweighed(turn.state) && !is_ahead
+    }
+
     /// Whether a relay that comes while the reign is open must wait for its first lease. A phone that is to be cut off
     /// may be waiting there, and would be quicker than the hold.
-    pub(super) fn holds_back(&mut self, turn: &mut Turn, link: LinkId, standstill: Standstill) -> bool {
+    pub(super) fn holds_back(
+        &mut self,
+        turn: &mut Turn,
+        log: &Proposer,
+        link: LinkId,
+        standstill: Standstill,
+    ) -> bool {
         let Some(heard_at) = self.keepers.get(&link).map(|it| it.heard_at) else { return false };
         let keepers = self.keepers.iter().filter(|(it, _)| **it == link || standstill != Standstill::None);
         let is_unweighed = |id: &RequestId| {
-            turn.shelf.get(*id).map_or_else(|| is_lacked(turn, *id), |it| it.is_unweighed(turn.state))
+            turn.shelf.get(*id).map_or_else(|| is_lacked(turn, *id), |it| self.is_unheld(turn, log, it))
         };
         let until = match standstill {
             _ if keepers.flat_map(|(_, it)| &it.listed).any(is_unweighed) => heard_at + PATIENCE,

@@ -146,7 +146,12 @@ impl Leader {
     pub(crate) fn poll(&mut self, turn: &mut Turn) {
         self.reign.poll(turn);
         if !self.has_lost_time() {
+            let was_holding = self.reign.is_holding();
             self.sessions.poll(turn, &mut self.reign);
+            // So that the first checkpoint shares the hold's sync.
+            if self.reign.is_holding() && !was_holding {
+                self.reign.poll(turn);
+            }
         }
     }
 }

@@ -123,6 +123,17 @@ impl Reign {
             && (!self.gathering.is_complete(turn.now) || turn.shelf.has_unweighed(turn.state))
     }
 
+    /// For a whole request's first entry, unless that closes everything. The first lease need not wait until it is applied,
+    /// which on a slow disk would take a sync more.
+    pub(super) fn note_hold(&mut self, id: RequestId) {
+        self.gathering.note_hold(id, self.operating);
+    }
+
+    /// Other requests do wait for it, since it may stop their keys.
+    pub(super) fn is_holding(&self) -> bool {
+        self.gathering.is_holding(&self.log)
+    }
+
     /// Whether the log has all that relays could give back.
     pub(super) fn takes_changes(&self, turn: &Turn) -> bool {
         (self.opening.is_informed() && !turn.state.restore.is_closed) || self.lacks_only_time(turn)
@@ -229,12 +240,15 @@ impl Reign {
         if self.opening.is_open() {
             return self.serve(turn, self.timekeeping.time(turn));
         }
-        let may_open = !self.is_weighing(turn) && !turn.state.operations.close_everything();
+        let may_open = self.gathering.is_complete(turn.now)
+            && !turn.shelf.all().any(|it| self.gathering.is_unheld(turn, &self.log, it))
+            && !turn.state.operations.close_everything();
         self.opening.advance(turn, &mut self.log, &mut self.timekeeping, may_open);
         if self.opening.is_open() {
             tracing::info!(term = self.term, "the witnesses are heard, and checkpoints begin");
             self.relays.holders.rank.open_after(self.opening.last_checkpoint(turn.state));
             self.admitting().admit(turn);
+            self.serve(turn, self.timekeeping.time(turn));
             turn.wake_at(turn.now);
         } else if self.takes_changes(turn) {
             if !stage.0 {

@@ -10,7 +10,7 @@ use crate::clock::{MS, Micros, SECOND, true_time, unix};
 use crate::trace;
 use crate::world::World;
 use crate::world::hosts::{AUTHORITIES, OPERATOR};
-use crate::world::orders::Subject;
+use crate::world::orders::{Order, Subject};
 
 /// No lease outlasts this much of an outage.
 const LEASES_END: Micros = 12 * SECOND;
@@ -68,8 +68,7 @@ fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
         }
         undo_later(world, action, subject);
     });
-    let asked = SignedRequest::new(order.request.clone(), None, nonce, true_time(world.now()));
-    let paper = asked.sign(&world.hosts[OPERATOR].key, world.roster.root.public().network());
+    let paper = sign(world, &order, nonce);
     let (id, subjects, before) = (paper.id.clone(), order.subjects.clone(), world.consensus.progress());
     let parcels = if asks_nodes { for_nodes(world, &paper) } else { for_relays(&keepers, &paper) };
     // The simulator's other faults may take any one node, and the relays of any one zone. An authority that has
@@ -93,6 +92,18 @@ fn strike(world: &mut World, subject: Subject, keepers: Keepers) {
     });
     let delay = OUTAGE + fault_span(world);
     undo_after(world, delay, move |world| world.see_through(order));
+}
+
+/// As the command does it: the request is left with the nodes, and repeated until a leader serves it.
+pub(crate) fn revoke_during_election(world: &mut World, subject: Subject) {
+    let (nonce, order) = (RequestId(world.dice.bytes()), world.order(Action::Revoke, subject, |_| {}));
+    for_nodes(world, &sign(world, &order, nonce)).into_iter().for_each(|it| world.leave_request(it));
+    world.see_through(order);
+}
+
+fn sign(world: &World, order: &Order, nonce: RequestId) -> pb::KeptRequest {
+    let asked = SignedRequest::new(order.request.clone(), None, nonce, true_time(world.now()));
+    asked.sign(&world.hosts[OPERATOR].key, world.roster.root.public().network())
 }
 
 fn for_nodes(world: &World, paper: &pb::KeptRequest) -> Parcels {

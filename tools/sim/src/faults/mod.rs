@@ -24,6 +24,7 @@ mod triples;
 pub(crate) use authority::watch_openings;
 pub(crate) use disks::lose_anyway;
 pub(crate) use drills::{drill, restart_in_turn};
+pub(crate) use held_up::revoke_during_election;
 pub(crate) use links::{both_ways, cut, cut_from_authority};
 pub(crate) use placement::add_relays;
 pub(crate) use placement::drain_relay;

@@ -7,7 +7,7 @@ use postern_history::Event;
 use postern_wire::IdMap;
 
 use crate::clock::{MS, Micros, SECOND, unix};
-use crate::faults::{cut_from_authority, drain_relay};
+use crate::faults::{cut_from_authority, drain_relay, revoke_during_election};
 use crate::net::Presence;
 use crate::script::{add_phones, await_cluster, found, open_order, wait};
 use crate::trace;
@@ -140,14 +140,20 @@ pub(super) fn second_crawling_relay(world: &mut World, relays_a_zone: usize) -> 
 }
 
 /// The bound is that of a relay that hangs.
-pub(super) fn slow_election(world: &mut World) -> Option<()> {
-    let phones = begin(world, 2)?;
+pub(super) fn slow_election(world: &mut World, has_theft: bool) -> Option<()> {
+    let mut phones = begin(world, 2)?;
+    let stolen = phones.pop_if(|_| has_theft);
+    // It would write to the stolen one.
+    phones.pop_if(|_| has_theft);
     let slow = (world.consensus.leader? + 1 + world.dice.index(2)) % ZONES.len();
     world.consensus.slow_syncs[slow] = Some(2 * SECOND);
     let lead = world.dice.within(15 * SECOND..17 * SECOND);
     send_every(world, &phones, 4 * SEND_GAP, lead)?;
     let (zone, since) = (world.hosts[world.consensus.leader?].zone, world.now());
     in_zones(world, &world.nodes(), |it| it == zone).into_iter().for_each(|node| world.power_off(node));
+    if let Some(stolen) = stolen {
+        world.after(SECOND, move |world| revoke_during_election(world, Subject::Device(stolen)));
+    }
     send_every(world, &phones, 4 * SEND_GAP, 60 * SECOND)?;
     world.run_for(2 * SECOND).then_some(())?;
     time_bundles(world, since, &phones, Stage::Delivered, 4 * SECOND)?;

@@ -67,6 +67,8 @@ pub enum Scene {
     SecondCrawlingRelayOfThree,
     /// A follower's syncs take 2 s, and then the leader's zone goes down
     SlowElection,
+    /// The same, and a phone is revoked during that election
+    SlowElectionAndTheft,
     /// A zone is down, and one of another's three relays dies
     SecondDeadRelay,
     /// A phone is revoked just as that relay dies
@@ -123,7 +125,8 @@ impl Scene {
             Self::SecondSlowRelay => failover::second_slow_relay(world),
             Self::SecondCrawlingRelay => failover::second_crawling_relay(world, 2),
             Self::SecondCrawlingRelayOfThree => failover::second_crawling_relay(world, 3),
-            Self::SlowElection => failover::slow_election(world),
+            Self::SlowElection => failover::slow_election(world, false),
+            Self::SlowElectionAndTheft => failover::slow_election(world, true),
             Self::SecondDeadRelay => failover::second_dead_relay(world),
             Self::SecondDeathAndTheft => failover::second_death_and_theft(world),
             Self::FrozenAbroad => failover::frozen_abroad(world),

@@ -142,7 +142,7 @@ impl Admitting<'_> {
             if matches!(applicant.stage, Stage::Heard)
                 && self.opening.is_open()
                 && self.opening.hearing.is_settled(self.log)
-                && !self.gathering.holds_back(turn, link, standstill)
+                && !self.gathering.holds_back(turn, self.log, link, standstill)
             {
                 self.serve(turn, link, applicant);
                 continue;
@@ -346,10 +346,9 @@ impl Admitting<'_> {
             Kind::Renew(renew) => {
                 let earlier = applicant.nonce.replace((Nonce::parse(&renew.nonce).ok()?, turn.now));
                 // A relay that left a leader whose log is slow would miss the first checkpoint.
-                if earlier.is_some()
-                    && !self.opening.hearing.is_settled(self.log)
-                    && is_known(turn, &applicant)
-                {
+                let awaits_log =
+                    !self.opening.hearing.is_settled(self.log) || self.gathering.is_holding(self.log);
+                if earlier.is_some() && awaits_log && is_known(turn, &applicant) {
                     send(turn.net, link, ReplyKind::Logging(pb::Logging {}));
                 }
             }

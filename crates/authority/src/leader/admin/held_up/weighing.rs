@@ -113,7 +113,14 @@ impl Weighing {
             reign.confirmed_holds.insert(operation.id);
         }
         if !changes.is_empty() {
+            let closes = |it: &Change| matches!(it, Change::SetOperation(it) if it.hold().is_some_and(|hold| hold.closes_everything));
+            let is_enough = operation.progress == Progress::Kept
+                && operation.what.request.is_some()
+                && !changes.iter().any(closes);
             reign.operating = reign.log.propose(turn.now, changes);
+            if is_enough && !reign.opening().is_open() {
+                reign.note_hold(operation.id);
+            }
         }
     }
 

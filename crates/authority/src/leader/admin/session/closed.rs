@@ -32,7 +32,7 @@ pub(crate) fn must_wait(
     let (state, wait) = (turn.state, reign.opening().wait(turn.state));
     let expected_until = wait.expects_relays_until();
     if reign.opening().is_open() {
-        return false;
+        return reign.is_holding() && !needs_no_hearing(request);
     } else if turn.now < expected_until {
         turn.wake_at(expected_until);
     }
