@@ -395,14 +395,6 @@ impl Peers {
         })
     }
 
-    /// Whether it has failed to answer. A link that is merely new has not.
-    pub(crate) fn is_out_of_touch(&self, relay: RelayId, now: BootTime) -> bool {
-        let is_overdue = |link: &Outbound| link.overdue(now) >= OUT_OF_TOUCH_AFTER;
-        self.all
-            .get(&relay)
-            .is_some_and(|peer| peer.failures > 0 || peer.link.as_ref().is_some_and(is_overdue))
-    }
-
     pub(crate) fn set_co_custodians(&mut self, co_custodians: &IdSet<RelayId>) {
         self.all.iter_mut().for_each(|(relay, peer)| peer.is_co_custodian = co_custodians.contains(relay));
         co_custodians.iter().for_each(|relay| self.all.entry(*relay).or_default().is_co_custodian = true);

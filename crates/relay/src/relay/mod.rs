@@ -553,8 +553,8 @@ impl Node for Relay {
         }
         self.take_back_cancelled(net);
         self.record().answer_synced_clearances(net);
-        let stored = self.accepts.stored();
-        self.repair().run_merges(net, stored);
+        let (stored, do_phones_wait) = (self.accepts.stored(), self.sessions.has_long_waits(self.now));
+        self.repair().run_merges(net, stored, do_phones_wait);
         let is_merging = self.repair().go_on_merging(net);
         self.pass_on_effects(net);
         let has_more = self.serve_sessions(net) || is_freeing || is_merging || self.damage.is_pending();

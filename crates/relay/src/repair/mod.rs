@@ -108,7 +108,7 @@ impl Merges {
 impl Repairing<'_> {
     pub(crate) fn tick(&mut self, net: &mut Sockets) {
         self.merges.wake();
-        self.replicas.end_rests(self.view, |peer| self.peers.is_out_of_touch(peer, self.view.now));
+        self.replicas.end_rests(self.view, |peer| self.peers.is_given_up(self.view, peer));
         self.leave_mute_peers(net);
         self.merges.arriving.forget_ended(self.custody, self.view.now);
         self.end_merges_that_await_bodies(net);

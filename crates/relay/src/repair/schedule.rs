@@ -63,6 +63,8 @@ const LANES: [Lane; 4] = [Lane::Filling, Lane::Moving, Lane::Returning, Lane::Ch
 struct Ripe {
     /// It is not for pairing or covering, nor for a returning copy that no survivor stands in for.
     can_wait: bool,
+    /// This copy is whole, or both others seem to be. Otherwise one more failure may leave none.
+    has_margin: bool,
     is_routine: bool,
     at: BootTime,
     partition: Partition,
@@ -78,6 +80,8 @@ pub(super) struct Schedule {
     /// For each lane. Thousands of merges can end in a second, so only a tick or other news fills these anew.
     waiting: [BinaryHeap<Reverse<Ripe>>; LANES.len()],
     pub(super) is_outdated: bool,
+    /// Phones wait here for long enough to notice. One filling merge then takes all that can be spared of the thread.
+    do_phones_wait: bool,
     moves_rest_until: Option<BootTime>,
     /// The count of accepted bundles, and when it last rose.
     traffic: (u64, BootTime),
@@ -94,7 +98,8 @@ impl Schedule {
 
 impl Repairing<'_> {
     /// `stored` is the count of accepted bundles.
-    pub(crate) fn run_merges(&mut self, net: &mut Sockets, stored: u64) {
+    pub(crate) fn run_merges(&mut self, net: &mut Sockets, stored: u64, do_phones_wait: bool) {
+        self.merges.schedule.do_phones_wait = do_phones_wait;
         let durable = self.custody.store().durable();
         while let Some((merge, coverage)) = self.merges.schedule.settling.pop(durable) {
             self.settle_merge(net, &merge, coverage);
@@ -141,7 +146,8 @@ impl Repairing<'_> {
         };
         let can_wait =
             if lane == Lane::Returning { self.has_stand_ins(partition) } else { !(pairs || due.is_pressing) };
-        Some((lane, Ripe { can_wait, is_routine: !due.is_needed, at: due.at, partition, index }))
+        let has_margin = replica.is_whole() || self.do_others_seem_whole(partition, replica);
+        Some((lane, Ripe { can_wait, has_margin, is_routine: !due.is_needed, at: due.at, partition, index }))
     }
 
     pub(super) fn line_up(&mut self, partition: Partition) {
@@ -161,7 +167,7 @@ impl Repairing<'_> {
     }
 
     fn has_place(&self, net: &Sockets, lane: Lane, ripe: &Ripe) -> bool {
-        let Schedule { running, moves_rest_until, traffic, .. } = &self.merges.schedule;
+        let Schedule { running, moves_rest_until, traffic, do_phones_wait, .. } = &self.merges.schedule;
         let count = |lanes: &[Lane]| running.iter().filter(|(_, lane)| lanes.contains(lane)).count();
         let factor =
             (self.view.layout.partitions().len() / PARTITIONS_PLANNED_FOR).clamp(1, MERGES_FACTOR_MAX);
@@ -171,6 +177,9 @@ impl Repairing<'_> {
         };
         let taken = match lane {
             Lane::Moving if !may_move() => return false,
+            Lane::Filling | Lane::Moving if *do_phones_wait => {
+                return count(&[Lane::Filling, Lane::Moving]) == 0;
+            }
             Lane::Filling | Lane::Moving => count(&[Lane::Filling, Lane::Moving]),
             Lane::Returning => return count(&[Lane::Returning]) < factor * RETURNING_MERGES_MAX,
             Lane::Checking => count(&[Lane::Checking]),
@@ -278,6 +287,15 @@ impl Repairing<'_> {
     fn stop_running(&mut self, partition: Partition) -> Option<Due> {
         self.merges.schedule.running.retain(|(running, _)| *running != partition);
         self.replicas.get_mut(partition)?.running.take()
+    }
+
+    fn do_others_seem_whole(&self, partition: Partition, replica: &Replica) -> bool {
+        let mut others = self.view.layout.custodians(partition).iter().filter(|it| it.relay != self.view.own);
+        others.all(|it| {
+            let answer = replica.merged().iter().find(|(peer, _)| *peer == it.relay);
+            self.peers.is_healthy(it.relay, self.view.now)
+                && answer.map_or(!it.is_newcomer(), |(_, coverage)| coverage.whole)
+        })
     }
 
     /// Whether the other two have paired while this relay was away, so that either can make it whole.

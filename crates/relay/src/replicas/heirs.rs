@@ -1,5 +1,6 @@
 //! An *heir* is given an absent custodian's seat while that one may only be rebooting. It counts for new mail at once, and
-//! *rests*: it fetches no old mail, which the two survivors have, until the absence lasts or something else fails.
+//! *rests*: it fetches no old mail, which the two survivors have, until the absence lasts or one of them stays away too.
+//! One that only restarts is soon whole again, and filling meanwhile would slow the phones that have come here from it.
 
 use std::time::Duration;
 
@@ -40,13 +41,13 @@ impl Replica {
 }
 
 impl Replicas {
-    pub(crate) fn end_rests(&mut self, view: View, is_out_of_touch: impl Fn(RelayId) -> bool) {
+    pub(crate) fn end_rests(&mut self, view: View, is_given_up: impl Fn(RelayId) -> bool) {
         for partition in &self.own.restless(view.now) {
             let Some(replica) = self.own.get_mut(partition) else { continue };
             replica.rests_until.take_if(|until| {
                 *until <= view.now
                     || !is_heir(view, *partition)
-                    || view.co_custodians(*partition).any(&is_out_of_touch)
+                    || view.co_custodians(*partition).any(&is_given_up)
             });
         }
     }

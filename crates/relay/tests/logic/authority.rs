@@ -106,7 +106,7 @@ pub(crate) struct Authority {
     pub is_split: bool,
     /// In a further epoch, the first relay keeps nothing.
     pub has_dropped_first: bool,
-    /// The first relay has taken its seat at the vacancy's end.
+    /// The first relay has taken its seat in the last partition at the vacancy's end.
     pub first_is_heir: bool,
     /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
@@ -255,7 +255,8 @@ impl Authority {
                 pb::Custody { custodians: vec![1, 2], since: vec![1; 2], ..Default::default() };
         }
         if self.first_is_heir {
-            (placement.partitions[0].since[0], placement.partitions[0].follows) = (epoch, vec![1]);
+            let last = &mut placement.partitions[self.further_partitions];
+            (last.since[0], last.follows) = (epoch, vec![1]);
         }
         if self.is_split {
             let kept_by = |custodians: Vec<u32>| pb::Custody {

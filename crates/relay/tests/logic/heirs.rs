@@ -29,12 +29,16 @@ fn with_heir() -> Rig {
     rig.send(phone, acknowledge(EDGE, place(1)));
     rig.run(20);
     rig.hang_up(phone);
+    seat_heir(&mut rig);
+    assert!(!rig.is_whole(0));
+    rig
+}
+
+fn seat_heir(rig: &mut Rig) {
     let from = START.0;
     rig.authority.vacancy = Some(pb::Vacancy { zone: 0, from, paired: from + 1, until: Some(from + 2) });
     (rig.authority.has_dropped_first, rig.authority.first_is_heir) = (false, true);
     rig.run(500);
-    assert!(!rig.is_whole(0));
-    rig
 }
 
 #[test]
@@ -51,4 +55,37 @@ fn nobody_waits_for_an_heir_to_wake_a_phone() {
     let mut rig = with_heir();
     send(&mut rig, 2);
     assert_eq!(callers(&mut rig, 2, &[1]), [1]);
+}
+
+#[test]
+fn a_relay_that_restarts_first_refills_what_it_shares_with_an_heir() {
+    const OTHERS: usize = 400;
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+    rig.authority.further_partitions = OTHERS;
+    rig.run(300);
+    seat_heir(&mut rig);
+    rig.restart_process(1);
+    let whole = |rig: &Rig| {
+        Vec::from_iter(rig.report(1).partitions.into_iter().filter(|it| it.whole).map(|it| it.partition))
+    };
+    let is_last_whole = (0..500).any(|_| {
+        rig.run(1);
+        whole(&rig).contains(&(OTHERS as u32))
+    });
+    assert!(is_last_whole && whole(&rig).len() < OTHERS / 2, "{} are whole", whole(&rig).len());
+}
+
+#[test]
+fn an_heir_rests_while_a_survivor_restarts_but_not_once_that_stays_away() {
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+    rig.authority.has_dropped_first = true;
+    rig.run(100);
+    send(&mut rig, 1);
+    seat_heir(&mut rig);
+    rig.restart_process(1);
+    rig.run(300);
+    assert_eq!(rig.report(0).bundles, 0);
+    rig.apart = vec![(0, 1), (1, 2)];
+    rig.run(1_200);
+    assert_eq!(rig.report(0).bundles, 1);
 }
