@@ -19,6 +19,8 @@ const SPARE_LIFE: Duration = Duration::from_secs(4);
 const SPARE_INTERVAL: Duration = Duration::from_millis(300);
 const SLOW_SPARE_INTERVAL: Duration = Duration::from_secs(1);
 const QUICK_SPARES: usize = 12;
+/// One in so many goes through the carrier that has last worked, since most others may be cut off too.
+const PROVEN_EVERY: usize = 3;
 /// Between tries of the direct path. It doubles with each return that does not last, as over a path that passes
 /// handshakes and nothing else.
 const RETURN_INTERVAL: Duration = Duration::from_secs(2);
@@ -67,12 +69,16 @@ pub(super) struct Detours {
     tried_at: BootTime,
     return_at: BootTime,
     review_at: BootTime,
-    /// The spares through each carrier since the last lease.
+    /// The spares through each carrier since the last lease, or the last detour that opened.
     tries: IdMap<RelayId, usize>,
     /// The node to which the lease link has last failed to open, unless one has opened since.
     missed: Option<pb::Contact>,
     /// When a spare through a peer took over, unless a direct link has opened since.
     since: Option<BootTime>,
+    /// The detour that has last opened, likewise.
+    proven: Option<Way>,
+    /// That one has given a lease. If it fails, its node may be dead, while one that has only named no leader is not.
+    has_led: bool,
     /// How often the direct path has taken over without lasting, and when it last did.
     returns: (u32, BootTime),
 }
@@ -105,9 +111,11 @@ impl Detours {
 
     /// For the lease link.
     pub(super) fn note_opened(&mut self, net: &mut Sockets, way: &Way, now: BootTime) {
-        self.missed = None;
+        (self.missed, self.proven) = (None, way.carrier.map(|_| way.clone()));
+        self.has_led = false;
         if way.carrier.is_some() {
             self.end_spares(net, |_| true);
+            self.tries.clear();
             if *self.since.get_or_insert(now) == now {
                 tracing::warn!(carrier = ?way.carrier, "the authority does not answer, so it is reached through a peer");
             }
@@ -125,6 +133,7 @@ impl Detours {
 
     pub(super) fn note_lease(&mut self, net: &mut Sockets, now: BootTime) {
         self.end_spares(net, |spare| !spare.is_better);
+        self.has_led = true;
         self.tries.clear();
         if self.since.is_none() && now - self.returns.1 >= RETURN_INTERVAL_MAX {
             self.returns.0 = 0;
@@ -192,17 +201,20 @@ impl Detours {
             return;
         }
         self.tried_at = view.now;
-        let Some(carrier) = self.next_carrier(view, entropy, peers, &IdSet::default()) else { return };
-        *self.tries.entry(carrier).or_default() += 1;
-        let nodes = &view.layout.authorities;
-        let is_untried = |node: &&pb::Contact| self.spares.iter().all(|spare| spare.way.node != **node);
-        let node = match self.since {
-            Some(_) if !nodes.is_empty() => {
-                let any = &nodes[entropy.below(nodes.len() as u64) as usize];
-                [node].into_iter().chain(nodes).find(is_untried).unwrap_or(any)
-            }
-            _ => node,
+        let proven = self.proven.as_ref().and_then(|way| way.carrier);
+        let is_due = |it: &RelayId| {
+            tries % PROVEN_EVERY == 0 && view.is_member(*it) && peers.is_worth_trying(*it, view.now)
         };
+        let carrier =
+            proven.filter(is_due).or_else(|| self.next_carrier(view, entropy, peers, &IdSet::default()));
+        let Some(carrier) = carrier else { return };
+        let (nodes, turn) = (&view.layout.authorities, self.tries.entry(carrier).or_default());
+        let last = self.proven.as_ref().and_then(|way| nodes.iter().position(|it| *it == way.node));
+        // Either that carrier or that node has failed, so each is first tried without the other.
+        let node = last.map_or(node, |last| {
+            &nodes[(last + *turn + usize::from(self.has_led && proven == Some(carrier))) % nodes.len()]
+        });
+        *turn += 1;
         self.dial(net, view, entropy, Way { node: node.clone(), carrier: Some(carrier) }, false);
     }
 
