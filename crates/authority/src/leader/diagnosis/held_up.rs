@@ -68,6 +68,12 @@ fn message(View { state, reign, .. }: View, operation: &Operation) -> String {
         .iter()
         .map(|key| format!("the key of {} changes nothing", argument(operators.name_of(*key))));
     let held = Vec::from_iter(held_mail(state, operation).into_iter().chain(keys)).join(", and ");
+    if held.is_empty() {
+        return format!(
+            "{asked} was held up, and holds no mail at present; if this stays, it is NOT done, so repeat it, or give it up \
+             with `{RESUME} --give-up {id}`"
+        );
+    }
     format!("{asked} is NOT done, so {held}; repeat that now, or give it up with `{RESUME} --give-up {id}`")
 }
 
