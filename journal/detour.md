@@ -34,6 +34,9 @@ Two designs were dropped on paper:
 | The first lease after a start | 2.2 s, at worst 2.9 |
 | The incident on six relays: the longest reconnect; the revocation | 1.1 s; 9.9 s |
 
+When the leader died under a detour, a relay once took 8.9 s to find the next: it went through five carriers, of which three were cut too, and a third of its tries met the dead node.
+Now one try in three goes through the carrier that has last worked. After a silence it goes to the next node, and after a node's answer to the same one. In 36 seeds the oldest lease was then 5.5 s. A first version, which always went on to the next node, had 6.5 s in 72.
+
 In an outage of the authority itself, each relay dials twelve spares in vain, and then one a second.
 
 ## A relay with no path at all

@@ -24,7 +24,7 @@ A relay that waits for that entry now gets a nod, or it would leave and miss the
 | With them, one run | 10.3 s |
 
 The benchmark revokes a phone 3 s after the death. That request is kept, and must be weighed and held before the first lease, in entries of its own. We had overlooked that, and it is why the wait to fill a sync now applies to any short batch.
-It did not bring that case near 4 s. Where the rest goes is not traced. Relays that are heard get no nod while the leader weighs, and were seen to leave it.
+It did not bring that case near 4 s. [The last section](#a-revocation-during-that-election) has what did.
 
 Not built:
 
@@ -66,3 +66,19 @@ The wait for old leases now starts a sync earlier, but still after a majority ha
 **The late `SkipNumbers`.** Numbers are drawn when an entry is applied, so none precedes it. One reader does mind, which is [restore-1241](bugs/restore-1241-skipped-numbers-count-as-rows.md).
 
 **Idle links.** Votes use a link that may be idle for days. TCP's keepalive, every 30 s, holds it open in firewalls.
+
+## A revocation during that election
+
+A kept request had to be applied as a hold before the first checkpoint was proposed: a fourth sync. Relays got no nod meanwhile, left the leader, and missed that checkpoint: a fifth.
+But a checkpoint takes its revocations from the state when it is applied. So one that is proposed behind the hold has it, and the reign may open as soon as the last hold is *proposed*.
+
+- Other operators' requests still wait until it is applied, since a hold can stop their keys.
+- A hold that closes everything, and a request of which only the words are here, keep the old order.
+- Relays get a nod while a hold is on its way.
+
+| the longest delivery, `--scene slow-election-and-theft`, 24 seeds | |
+| --- | --- |
+| The checkpoint is proposed one turn after the hold | 5.6 s. The simulated disk had begun its sync |
+| In the same turn | 3.7 s, as without a revocation |
+
+On real processes, `bench/zones/run slow_election --mbit-s 0` had no delivery for 4.8 s, in one run, for 10.3 before. That is over the target of 4 s, and a second more than the one run without a revocation. Where that second goes is not traced.

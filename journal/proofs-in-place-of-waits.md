@@ -119,3 +119,21 @@ The model has only bundles, but a resting heir also lacks the old receipts and t
 | **A request for receipts goes to another custodian, and an heir calls last** | Chosen, for every newcomer. Every relay reads from the placement who is one. Beside a relay of 0.6.0, which keeps the old order, a phone may be woken twice |
 
 While any of its copies rests, a relay writes no milestone. If it reboots then, and a second custodian is dead, its last minute of mail waits until that one is given up. That costs only time, and is left as it is.
+
+## Heirs in the incident
+
+On 15 machines with a quarter of the target, the incident's slowest 1% had two causes at heirs. None of the three changes below has been run there.
+
+| what happened | change |
+| --- | --- |
+| In the rush an heir repaired up to 80,000 bundles a second on its serving thread, while its phones stood in line for 3.2 s. A busy relay still ran four merges | While phones wait for 0.1 s, one filling merge runs |
+| A survivor's restart of 4 s ended the rest of a dead relay's heirs. One of them copied 370,000 bundles amid the storm, and the dead relay came back with its disk | A rest ends only once a survivor has been silent for 10 s |
+| A relay restarted beside an unfilled heir, and went through its 800 partitions in order. The third custodian hung 5 s later, before 28 of those with the heir had had their turn, and their phones waited 25 s | Partitions whose other two copies do not both seem whole go first |
+
+**A wrong guess.** We thought that a restarted survivor must pair again to be enough with the heir, and wrote that rule, which the model has always allowed. But a simulated course of those faults passed without it.
+The merge that makes it whole also *covers* the heir's boot. So only the order was at fault, and the rule was not kept.
+
+**Not built.** To let the heir fill those partitions at full pace would take its thread just when phones have come to it from the dead relay.
+
+**On one machine** the changes show no gain. `bench/harrowgate --scale 0.3 --relays-per-zone 3 --regions --incident-only` on ten cores of a busy host had a reconnect p99 of 0.66 s before them and 0.68 after, and a longest of 1.0 and 1.3 s, in one run each.
+The 7.3 s that a build with the spread placement had did not come again. In both, a third of the slowest phones' time was the driver's own, and most others came in the two seconds after a relay's start, when its merges fill those cores.

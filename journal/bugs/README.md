@@ -747,7 +747,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-998 | closed | [relays keep long requests for a key that they know to be revoked](restore-998-relays-keep-a-revoked-keys-requests.md) | [test_revocation_while_no_leader_answers](../../regressions/tests/recovery/test_revocation_while_no_leader_answers.py) |
 | restore-999 | closed | [a new edge to a leaver whose leaving was held up was open for a moment](restore-999-new-edge-to-a-held-leaver-is-open-for-a-moment.md) | `no_relay_hears_of_a_new_members_edge_to_the_leaver_before_its_hold` |
 | restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
-| restore-1062 | **open** | [a revocation during an election beside a slow disk stops deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) |  |
+| restore-1062 | closed | [a revocation during an election beside a slow disk stopped deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) | `a_revocation_does_not_lengthen_that_election` |
 | restore-1241 | closed | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) | `numbers::tests::skipped_numbers_do_not_count_as_given` |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |

@@ -8,4 +8,6 @@
 
 **Still open.** Nothing shows that this was what the fleet met. A returning relay still runs up to 192 merges at once, though it starts none while its disk is backed up.
 
+**A lead.** With a load of 220 on 32 cores, one `bench/one-triple cut_authority` kept phones waiting for 12.7 s, until the cut healed. Perhaps its survivors had not paired in the 12 s that they had. Its logs were not kept, and a run at a load of 90 took 2.8 s.
+
 [Why it stays](../forced-standstills.md).

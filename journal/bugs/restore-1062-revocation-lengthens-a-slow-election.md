@@ -1,3 +1,5 @@
-# restore-1062: a revocation during an election beside a slow disk stops deliveries for 10 to 15 s
+# restore-1062: a revocation during an election beside a slow disk stopped deliveries for 10 to 15 s
 
-**Open.** `bench/zones/run slow_election` shows it. See [elections](../elections.md).
+**Fixed:** the first checkpoint shares a sync with the request's hold. See [elections](../elections.md#a-revocation-during-that-election).
+
+**Test.** `a_revocation_does_not_lengthen_that_election`
