@@ -248,7 +248,9 @@ impl Reign {
             tracing::info!(term = self.term, "the witnesses are heard, and checkpoints begin");
             self.relays.holders.rank.open_after(self.opening.last_checkpoint(turn.state));
             self.admitting().admit(turn);
-            self.serve(turn, self.timekeeping.time(turn));
+            if self.is_holding() {
+                self.serve(turn, self.timekeeping.time(turn));
+            }
             turn.wake_at(turn.now);
         } else if self.takes_changes(turn) {
             if !stage.0 {
