@@ -79,6 +79,8 @@ But a checkpoint takes its revocations from the state when it is applied. So one
 | the longest delivery, `--scene slow-election-and-theft`, 24 seeds | |
 | --- | --- |
 | The checkpoint is proposed one turn after the hold | 5.6 s. The simulated disk had begun its sync |
-| In the same turn | 3.7 s, as without a revocation |
+| In the same turn | 3.7 s, as without a revocation. After other changes, one seed took 4.04 s |
+
+In that seed a relay dialled the dead leader twice in a row, once on a follower's word and once in its turn, and so reached the new one late. A node that has just failed now loses its turn.
 
 On real processes, `bench/zones/run slow_election --mbit-s 0` had no delivery for 4.8 s, in one run, for 10.3 before. That is over the target of 4 s, and a second more than the one run without a revocation. Where that second goes is not traced.

@@ -376,6 +376,10 @@ impl Following<'_> {
             self.uplink.attempts += 1;
             let told = self.uplink.guidance.nodes().iter().filter(|node| !known.contains(node));
             let nodes = Vec::from_iter(known.iter().chain(told));
+            // A follower may just have named it as the leader, in vain.
+            let has_just_failed =
+                self.uplink.detours.missed() == Some(nodes[self.uplink.attempts % nodes.len()]);
+            self.uplink.attempts += usize::from(has_just_failed);
             Way { node: nodes[self.uplink.attempts % nodes.len()].clone(), carrier: None }
         });
         if let Some(link) = way.dial(net, self.view, self.entropy, Service::Lease) {
