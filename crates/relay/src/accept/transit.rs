@@ -181,8 +181,7 @@ impl Accepting<'_> {
     }
 
     pub(crate) fn bulk_arrived_at(&mut self, net: &mut Sockets, peer: RelayId) {
-        let waiting =
-            self.peers.link(peer).map(|link| link.bulk.note_answer(self.view.now, net.delay(self.view.now)));
+        let waiting = self.peers.link(peer).map(|link| link.bulk.note_answer(self.view.now));
         waiting.into_iter().flatten().for_each(|route| self.accepts.senders.reassure(route));
         self.send_bulk(net, peer);
     }

@@ -366,8 +366,8 @@ impl Bulk {
 
     /// The peer has answered a piece. Returns the senders that are due to hear that their bundles advance, or they
     /// would upload them again to another custodian.
-    pub(crate) fn note_answer(&mut self, now: BootTime, own_delay: Duration) -> Vec<Route> {
-        self.window.note_answer(now, own_delay);
+    pub(crate) fn note_answer(&mut self, now: BootTime) -> Vec<Route> {
+        self.window.note_answer(now);
         let is_due = now >= self.news_at;
         if is_due || self.lines.all.is_empty() && self.window.awaits_since().is_none() {
             self.bodies.retain(|_, body| body.is_in_line || is_on_its_way(body, &self.window));

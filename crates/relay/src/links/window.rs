@@ -13,8 +13,6 @@ use postern_wire::limits::CHUNK_BYTES;
 
 /// What bulk may add to a round trip.
 const DELAY_TARGET: Duration = Duration::from_millis(60);
-/// With more, phones are waiting in a queue that peers pass.
-const OWN_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A process that stalls makes many answers late at once. A queue keeps them late.
 const LATE_FOR: Duration = Duration::from_millis(40);
 const BYTES_MIN: usize = CHUNK_BYTES;
@@ -129,14 +127,13 @@ impl Window {
         self.shortest.with(now, round_trip);
     }
 
-    /// A piece waits for the end of this relay's turn, and its answer for the next. That `own_delay` is no queue on the path.
-    pub(crate) fn note_answer(&mut self, now: BootTime, own_delay: Duration) {
+    pub(crate) fn note_answer(&mut self, now: BootTime) {
         let Some(Piece { sent_at, bytes, load }) = self.unanswered.pop_front() else { return };
         self.unanswered_bytes -= bytes;
         self.strain.iter_mut().for_each(|strain| strain.bytes += bytes as u64);
         let round_trip = (now - sent_at).max(Duration::from_micros(1));
         let shortest = self.shortest.with(now, round_trip);
-        let spare = (DELAY_TARGET + 2 * own_delay.min(OWN_DELAY_MAX)).checked_sub(round_trip - shortest);
+        let spare = DELAY_TARGET.checked_sub(round_trip - shortest);
         match spare {
             // It has met the queue that the last cut was for.
             _ if sent_at < self.cut_at => {}
@@ -187,7 +184,7 @@ mod tests {
         let (mut answers, mut free_at, mut longest) = (VecDeque::new(), BootTime::default(), Duration::ZERO);
         for now in (0..span.as_millis() as u32).map(|ms| BootTime(ms * MS)) {
             while let Some((_, link)) = answers.pop_front_if(|(at, _): &mut (BootTime, usize)| *at <= now) {
-                windows[link].0.note_answer(now, Duration::ZERO);
+                windows[link].0.note_answer(now);
                 windows[link].1 += each.div_duration_f64(span);
             }
             for (link, (window, _)) in windows.iter_mut().enumerate().take(1 + now.0.as_secs() as usize) {
@@ -217,24 +214,11 @@ mod tests {
     }
 
     #[test]
-    fn a_relays_own_long_turns_cut_nothing() {
-        for (own_delay, is_cut) in [(150 * MS, false), (Duration::ZERO, true)] {
-            let mut window = Window::default();
-            window.note_ping(BootTime::default(), 40 * MS);
-            for sent_at in (0..4).map(|round| BootTime(round * 300 * MS)) {
-                window.note_sent(sent_at, CHUNK_BYTES);
-                window.note_answer(sent_at + 300 * MS, own_delay);
-            }
-            assert_eq!(window.room(BootTime(1_200 * MS)) < BYTES_FIRST, is_cut);
-        }
-    }
-
-    #[test]
     fn one_stall_of_a_process_cuts_nothing() {
         let (mut window, start) = (Window::default(), BootTime::default());
         window.note_ping(start, MS);
         (0..3).for_each(|_| window.note_sent(start, CHUNK_BYTES));
-        (0..3).for_each(|_| window.note_answer(start + 500 * MS, Duration::ZERO));
+        (0..3).for_each(|_| window.note_answer(start + 500 * MS));
         assert_eq!(window.room(start + 500 * MS), BYTES_FIRST);
     }
 }

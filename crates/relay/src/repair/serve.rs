@@ -400,7 +400,7 @@ impl Repairing<'_> {
 
     pub(crate) fn mark_seen(&mut self, net: &mut Sockets, link: ServerLink) {
         if let Some(Serving { window, first_at_window, .. }) = self.merges.serving.get_mut(&link) {
-            window.note_answer(self.view.now, net.delay(self.view.now));
+            window.note_answer(self.view.now);
             *first_at_window ^= usize::from(window.room(self.view.now) > 0);
             self.serve_merges(net, link);
         }
