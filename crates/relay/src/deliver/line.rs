@@ -36,6 +36,8 @@ pub(super) const STEP_MAX: Duration = Duration::from_millis(150);
 /// A drain is called for each of its first few windows, and then needs a turn to pack that window and one to write it.
 const CALLS_A_DRAIN: f64 = 4.0;
 const TURNS_A_WINDOW: f64 = 2.0;
+/// Each kind of work has its slice, so only a starved thread takes this long for a turn.
+const LONG_TURN: Duration = Duration::from_millis(40);
 /// The means of turns are those of about so many samples.
 const SAMPLES_A_MEAN: u32 = 8;
 
@@ -102,6 +104,10 @@ impl Line {
     /// and the frames' `delay` a queue of many turns.
     pub(super) fn note_turn(&mut self, delay: Duration) {
         self.mean_turn = (self.mean_turn * (SAMPLES_A_MEAN - 1) + self.last_step.min(delay)) / SAMPLES_A_MEAN;
+    }
+
+    pub(super) fn has_long_turns(&self) -> bool {
+        self.mean_turn >= LONG_TURN
     }
 
     /// Until a drain ends that has so many `records` ahead of it, its own included.

@@ -112,7 +112,8 @@ impl Delivering<'_> {
         self.sessions.end_rests(net, self.view.now);
         let delay = net.delay(self.view.now);
         self.sessions.overload.measure(self.view.now, delay);
-        self.sessions.measure_waits(self.view.now, delay, self.peers.own_lateness());
+        let lateness = self.peers.own_lateness(self.view.now, self.sessions.line.has_long_turns());
+        self.sessions.measure_waits(self.view.now, delay, lateness);
         self.shorten_line(net);
         self.follow_time(net);
         self.review_some(net);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use postern_wire::{BootTime, RelayId, pb};
 
-use super::{CLOGGED_FROM, Outbound, Peers};
+use super::{CLOGGED_FROM, Outbound, Peers, SUSPECT_AFTER};
 
 /// A link is pinged this often while it carries at least so many requests, or this relay has to choose among its peers.
 const EAGER_PING_INTERVAL: Duration = Duration::from_millis(200);
@@ -75,6 +75,11 @@ impl Outbound {
         if self.awaits_pong { now - self.pinged_at } else { Duration::ZERO }
     }
 
+    /// By its last ping or the present one.
+    fn ping_lateness(&self, now: BootTime) -> Duration {
+        self.timing.beyond_distance(self.pings[0].max(self.unanswered_for(now)))
+    }
+
     pub(super) fn is_worth_timing(&self, now: BootTime, is_choosing: bool) -> bool {
         (is_choosing || self.timing.requests_since_ping >= EAGER_REQUESTS)
             && now - self.pinged_at >= EAGER_PING_INTERVAL
@@ -82,17 +87,23 @@ impl Outbound {
 }
 
 impl Peers {
-    /// By the peer's last ping or the present one. `own_delay` lengthens both, on their way out and back.
+    /// `own_delay` lengthens a ping on its way out and back.
     pub(crate) fn lateness(&self, relay: RelayId, now: BootTime, own_delay: Duration) -> Duration {
-        let late = |link: &Outbound| link.timing.beyond_distance(link.pings[0].max(link.unanswered_for(now)));
-        self.outbound(relay).map_or(Duration::ZERO, late).saturating_sub(2 * own_delay)
+        self.outbound(relay)
+            .map_or(Duration::ZERO, |link| link.ping_lateness(now))
+            .saturating_sub(2 * own_delay)
     }
 
     /// What two co-custodians agree on. With one alone, the fault may be that peer's or its link's.
-    pub(crate) fn own_lateness(&self) -> Duration {
+    ///
+    /// A relay that `is_starved` also writes late, and its copies then wait where no peer can see them. Its pings wait
+    /// there too.
+    pub(crate) fn own_lateness(&self, now: BootTime, is_starved: bool) -> Duration {
         let links = self.all.values().filter(|it| it.is_co_custodian).filter_map(|it| it.link.as_ref());
         let keep_two_longest = |[first, second]: [Duration; 2], link: &Outbound| {
-            let late = link.timing.own_lateness;
+            let is_heard = link.overdue(now) < SUSPECT_AFTER;
+            let in_writing = if is_starved && is_heard { link.ping_lateness(now) } else { Duration::ZERO };
+            let late = link.timing.own_lateness.max(in_writing);
             [first.max(late), second.max(first.min(late))]
         };
         links.fold([Duration::ZERO; 2], keep_two_longest)[1]
