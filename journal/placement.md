@@ -16,7 +16,7 @@ Only the last was built. The others fell on paper.
 | One arc of a ring for each relay | Few peers, but a new relay splits one arc. Evening out then moves every boundary, which is far more than its share |
 | **A ring for the first placement, then greedy moves that count links** | |
 
-The first placement turns [19 lanes](quickest-custodian.md#placement) of partitions by different amounts in each zone, which gives about 10 peers and
+The first placement turns [four lanes](quickest-custodian.md#placement) of partitions by different amounts in each zone, which gives about 8 peers and
 leaves room up to 16. Each later move prefers links that exist. The planner keeps no state: what it needs for
 hysteresis ("is this zone already moving?") it reads from the formers in the placement.
 

@@ -1,5 +1,7 @@
 # The quickest custodian, and overload that costs only the backlog
 
+[Why phones stayed at a slow relay](leaving-a-slow-relay.md) has the later changes to these rules.
+
 ## The problem
 
 In [`bench/muster`](slow-machines-on-one.md), one relay on 0.08 of a core kept connected phones waiting for up to 56 s. At 1.5 times capacity, accepts had a p99 of 148 s.
