@@ -45,6 +45,10 @@ impl Month {
     fn new(seed: u64) -> Self {
         let mut rig = Rig::without_relays(2);
         rig.entropy = Entropy::from_seed(!seed);
+        // In a real company the desk is a hub, whose changes are done in parts.
+        if seed % 2 == 1 {
+            rig.make_hubs_above(16);
+        }
         rig.add_relays(1);
         rig.await_ready();
         let (names, missions) = (vec![DESK.to_owned()], vec![OLD_MISSION.0.to_owned()]);
