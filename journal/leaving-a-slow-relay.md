@@ -39,6 +39,8 @@ So the first three changes were not timed apart, nor the window from the lanes.
 | --- | --- | --- | --- |
 | *Crawling*, without the window's change | 1.1 (1.9) | 0.92 (2.4) | 0.63 (1.5) |
 | *Overload*, the same | 0.34 (0.65) | 0.39 (10.8) | 14 (15) |
+| *Crawling*, all changes, checked | 1.0 (1.9) | 0.87 (2.4) | 0.96 (1.3) |
+| *Overload*, the same | 0.36 (0.53) | 0.39 (8.0) | 9.3 (11) |
 
 **What remains is the peers' capacity.** A healthy serving thread used 0.26 of its 0.3, and could take about 1.4 times its own load. A slow relay's nearest two peers get a quarter more in the benchmark, and half more where they share all its mail.
 That is so with up to 256 missions, which all fall into the first lane. For the rows with all lanes, we built a placement that takes the lane from the sum of a partition's digits in base 4. It is not kept, since the benchmark has 1,200 missions.

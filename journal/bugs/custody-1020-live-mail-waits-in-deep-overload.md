@@ -5,3 +5,5 @@
 **Cause,** likely and not traced. That run had 1,320 dismissals. A phone that was caught up, and has over 32 bundles waiting when it reaches the next custodian, joins that one's line like any backlog.
 
 **Open.** No fix has been tried.
+
+At 1.5 times capacity, with 139 dismissals, the longest live delivery still took 8 s and the p99 0.39 s. That was not traced.
