@@ -193,6 +193,26 @@ export default {
     await ana.sees("Postern is locked");
   },
 
+  async "a phone that is revoked while an SOS waits behind its lock gets no order, and wipes itself"(team) {
+    const ana = await team.member("ana", { hasTouch: true, isMobile: true });
+    ana.setOnline(false);
+    await ana.tap("SOS");
+    const { x, y } = await ana.page.locator(".hold").boundingBox();
+    await ana.devTools("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x: x + 40, y: y + 40 }] });
+    await ana.sees("Your SOS has not left yet.");
+    await ana.devTools("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    for (const name of ["Back", "Settings", "Lock now"]) await ana.tap(name);
+    await ana.sees("Postern is locked");
+    const [{ id }] = await team.desk("send", "--to", ana.name, "The order of the night");
+    await team.admin("revoke", "--device", ana.name, "--yes");
+    await ana.comeOnline();
+    await ana.sees("This phone was removed");
+    assert.deepEqual(await ana.files(), ["", ""]);
+    let outcome;
+    while (!outcome) outcome = (await team.desk("recv")).find((event) => event.id === id);
+    assert.equal(outcome.state, "withheld");
+  },
+
   async "an SOS of someone who was moved while offline goes to her new lead"(team) {
     const ana = await team.member("ana");
     ana.setOnline(false);

@@ -54,7 +54,7 @@ export default {
     await ana.tap("Take it back");
     await ana.sees(`Taken back: ${team.hq}`);
     await ben.page.locator("article.asks", { hasText: "Cross the river" }).getByText("do not act on it").waitFor();
-    await ana.page.locator("article", { hasText: "do not act on it" }).locator(".tone-sent").waitFor();
+    await ana.sees(`Sent, not yet delivered: ${team.hq}`);
     assert.deepEqual(
       (await team.mail()).map(({ message }) => message.text),
       ["I take this order back. If you have it, do not act on it."],
