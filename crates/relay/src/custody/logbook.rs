@@ -112,7 +112,11 @@ impl Logbook {
     }
 
     fn lacks(&self, page: u64) -> bool {
-        page > self.dropped_through && self.pages.binary_search_by_key(&page, |page| page.id).is_err()
+        page > self.dropped_through && self.index_of(page).is_none()
+    }
+
+    fn index_of(&self, page: u64) -> Option<usize> {
+        self.pages.binary_search_by_key(&page, |page| page.id).ok()
     }
 
     fn add_page(&mut self, store: &mut Store, page: &pb::Page, at: Option<Location>, share: usize) {
@@ -197,10 +201,17 @@ impl Logbooks {
         let device = DeviceId::parse(&theirs.device)?;
         theirs.clearances.iter().for_each(|new| self.clear(store, device, theirs.partition, *new));
         let (book, share) = self.open(device, theirs.partition);
+        let mut added = SmallVec::<[_; 16]>::new();
         for page in &theirs.pages {
             if book.lacks(page.id) {
-                let at = (store.room() != Room::Full).then(|| book.save_page(store, device, page.clone()));
-                book.add_page(store, page, at, share);
+                book.add_page(store, page, None, share);
+                added.push(page);
+            }
+        }
+        // Most pages of a drain have been pushed out by its last ones.
+        for page in added {
+            if let Some(index) = book.index_of(page.id).filter(|_| store.room() != Room::Full) {
+                book.pages[index].at = Some(book.save_page(store, device, page.clone()));
             }
         }
         Ok(())
@@ -314,4 +325,22 @@ impl Logbooks {
                 .for_each(|at| store.free(at));
         }
     }
+}
+
+#[test]
+fn only_the_pages_of_a_drain_that_stay_in_its_logbook_are_written() {
+    use postern_store::{Config, MemoryDisk};
+
+    let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::default(), |_, _| {}).unwrap();
+    let (device, mut logbooks) = (DeviceId([1; 16]), Logbooks::default());
+    let page =
+        |id| pb::Page { id, handovers: vec![1; REPORT_BUNDLES_A_DEVICE_MAX / 2 * HANDOVER_BYTES].into() };
+    let drain =
+        pb::Logbook { device: device.to_bytes(), pages: (1..=9).map(page).collect(), ..Default::default() };
+    let room = store.room_to_move();
+    logbooks.merge(&mut store, &drain).unwrap();
+
+    let saved = logbooks.books[&device].pages.iter().map(|page| (page.id, page.at.is_some()));
+    assert!(saved.eq([(8, true), (9, true)]) && logbooks.dropped_through(device) == 7);
+    assert_eq!((room - store.room_to_move()) / (REPORT_BUNDLES_A_DEVICE_MAX / 2 * HANDOVER_BYTES), 2);
 }
