@@ -116,8 +116,9 @@ impl Repairing<'_> {
         }
         if std::mem::take(&mut self.merges.schedule.is_outdated) {
             let mut waiting: [Vec<_>; LANES.len()] = Default::default();
-            let restless = self.replicas.restless(self.view.now).into_iter();
-            let all = restless.filter_map(|partition| self.ripe(partition, self.replicas.get(partition)?));
+            self.replicas.sift(self.view.now);
+            let all =
+                self.replicas.restless().filter_map(|(partition, replica)| self.ripe(partition, replica));
             all.for_each(|(lane, ripe)| waiting[lane as usize].push(Reverse(ripe)));
             self.merges.schedule.waiting = waiting.map(BinaryHeap::from);
         }

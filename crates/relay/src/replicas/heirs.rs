@@ -42,7 +42,9 @@ impl Replica {
 
 impl Replicas {
     pub(crate) fn end_rests(&mut self, view: View, is_given_up: impl Fn(RelayId) -> bool) {
-        for partition in &self.own.restless(view.now) {
+        self.own.sift(view.now);
+        let resting = self.own.restless().filter(|(_, replica)| replica.rests());
+        for partition in &Vec::from_iter(resting.map(|(partition, _)| partition)) {
             let Some(replica) = self.own.get_mut(partition) else { continue };
             replica.rests_until.take_if(|until| {
                 *until <= view.now

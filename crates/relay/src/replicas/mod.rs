@@ -381,9 +381,13 @@ impl Replicas {
         self.own.get_mut(&partition)
     }
 
-    /// The partitions that may have a merge due.
-    pub(crate) fn restless(&mut self, now: BootTime) -> Vec<Partition> {
-        self.own.restless(now)
+    pub(crate) fn sift(&mut self, now: BootTime) {
+        self.own.sift(now);
+    }
+
+    /// Those that may have a merge due. Call [`Self::sift`] first.
+    pub(crate) fn restless(&self) -> impl Iterator<Item = (Partition, &Replica)> {
+        self.own.restless()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Partition, &Replica)> {

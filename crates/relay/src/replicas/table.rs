@@ -32,17 +32,21 @@ impl Table {
         Some(replica)
     }
 
-    /// In their order: all that rest or have a merge due, and a few more.
-    pub(super) fn restless(&mut self, now: BootTime) -> Vec<Partition> {
+    /// Narrows [`Self::restless`] down, and makes it hold at this time.
+    pub(super) fn sift(&mut self, now: BootTime) {
         if now >= self.sifted_until {
             (self.sifted_until, self.suspects) = (now + FORESIGHT, vec![true; self.all.len()]);
         }
-        let suspects = self.suspects.iter_mut().zip(&self.all).filter(|(is_suspect, _)| **is_suspect);
-        let restless = work::counted(suspects).filter_map(|(is_suspect, (partition, replica))| {
+        let suspects = self.suspects.iter_mut().zip(self.all.values()).filter(|(is_suspect, _)| **is_suspect);
+        for (is_suspect, replica) in work::counted(suspects) {
             *is_suspect = replica.rests() || replica.due.iter().any(|due| due.at < self.sifted_until);
-            is_suspect.then_some(*partition)
-        });
-        restless.collect()
+        }
+    }
+
+    /// In their order: all that rest or have a merge due, and a few more. Call [`Self::sift`] first.
+    pub(super) fn restless(&self) -> impl Iterator<Item = (Partition, &Replica)> {
+        let suspects = self.suspects.iter().zip(&self.all).filter(|(is_suspect, _)| **is_suspect);
+        suspects.map(|(_, (partition, replica))| (*partition, replica))
     }
 }
 
@@ -73,15 +77,19 @@ impl<'a> IntoIterator for &'a mut Table {
 #[test]
 fn a_replica_is_restless_by_the_time_of_its_merge_however_that_was_scheduled() {
     let (at, peer) = (|ms| BootTime(Duration::from_millis(ms)), postern_wire::RelayId([1; 16]));
-    let mut table = Table::default();
+    let restless = |table: &mut Table, ms| {
+        table.sift(at(ms));
+        Vec::from_iter(table.restless().map(|(partition, _)| partition))
+    };
+    let table = &mut Table::default();
     table.extend((0..100).map(|partition| (partition, Replica::default())));
     table.values_mut().for_each(|replica| replica.need(peer, at(60_000)));
-    assert!(table.restless(at(0)).is_empty());
+    assert!(restless(table, 0).is_empty());
 
     table.get_mut(&7).unwrap().need(peer, at(10));
-    assert_eq!(table.restless(at(10)), [7]);
+    assert_eq!(restless(table, 10), [7]);
     table[3].need(peer, at(20));
-    assert_eq!(table.restless(at(20)), [3, 7]);
-    (59_000..60_000).step_by(50).for_each(|ms| _ = table.restless(at(ms)));
-    assert_eq!(table.restless(at(60_000)).len(), 100);
+    assert_eq!(restless(table, 20), [3, 7]);
+    (59_000..60_000).step_by(50).for_each(|ms| table.sift(at(ms)));
+    assert_eq!(restless(table, 60_000).len(), 100);
 }

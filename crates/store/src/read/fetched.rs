@@ -47,16 +47,15 @@ impl Fetched {
             self.kept[index].records += records;
             return false;
         }
-        self.keep(Kept { extent, content: Content::Awaited(Vec::new()), records });
+        self.extents.insert(
+            extent,
+            self.kept.insert(Kept { extent, content: Content::Awaited(Vec::new()), records }),
+        );
         true
     }
 
-    fn keep(&mut self, kept: Kept) {
-        self.extents.insert(kept.extent, self.kept.insert(kept));
-    }
-
-    fn remove(&mut self, extent: Location) -> Option<Kept> {
-        self.extents.remove(&extent).map(|index| self.kept.remove(index))
+    fn remove(&mut self, extent: Location) {
+        self.extents.remove(&extent).into_iter().for_each(|index| _ = self.kept.remove(index));
     }
 
     fn around(&mut self, at: Location) -> Option<usize> {
@@ -87,14 +86,18 @@ impl Fetched {
 
     /// Returns the records that have waited for it. Without `data` the read has failed.
     pub(super) fn arrive(&mut self, now: BootTime, extent: Location, data: Option<Stretch>) -> Waiting {
-        let Some(Kept { content: Content::Awaited(waiting), records, .. }) = self.remove(extent) else {
+        let kept = &mut self.kept[self.extents[&extent]];
+        let Content::Awaited(waiting) = &mut kept.content else {
             unreachable!("an extent is read once for each time that it is expected")
         };
-        if let Some(data) = data.filter(|_| records > 0) {
+        let waiting = std::mem::take(waiting);
+        if let Some(data) = data.filter(|_| kept.records > 0) {
             self.bytes += data.bytes();
-            self.keep(Kept { extent, content: Content::Read(data), records });
+            kept.content = Content::Read(data);
             self.arrivals.push_back((now, extent));
             self.forget_old(now);
+        } else {
+            self.remove(extent);
         }
         waiting
     }
