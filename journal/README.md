@@ -169,6 +169,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the time went in 0.6.0, at full size](where-the-time-went-in-0.6.0.md)
 - [Where the national tail came from](the-national-tail.md)
 - [A relay on all its cores](workers.md)
+- [What a bundle costs a relay](halving-the-work.md)
 - [The serving thread in the incident](serving-thread.md)
 - [Figures before 0.7.0](figures-before-0.7.0.md)
 - [Figures before 0.5.0](figures-before-0.5.0.md)

@@ -211,4 +211,4 @@ A rehearsal at a hundredth of the size, on 15 small machines, tried the scripts 
 | Relays' disks at the end | 29 GB | 36 GB |
 
 Both changes were timed together, so this does not say what each gains. A relay still uses little over a third of its cores.
-In the two quiet runs, the slowest 1% waited a mean of 16 and 23 s at the slowest relay, and under 0.2 s at any other. So the next gain is to move those phones, or never to let them start there. The larger disks are not explained.
+In the two quiet runs, the slowest 1% waited a mean of 16 and 23 s at the slowest relay, and under 0.2 s at any other. So the next gain is to move those phones, or never to let them start there. The disks are larger only because [the run ends sooner](halving-the-work.md#the-larger-disks).
