@@ -1,6 +1,6 @@
 # Figures before 0.7.0
 
-The manual gave these for the incident until [later runs](../docs/performance.md) replaced them.
+The manual gave these until [later runs](../docs/performance.md) replaced them.
 
 ## The incident on one machine
 
@@ -46,3 +46,26 @@ In `bench/machines`, each relay had four cores, 4 GB, 3,000 IOPS, 125 MiB/s and 
 
 In each column's last run, hosts took half or more of some machines' CPU. The driver of the largest could also stall once it fell behind.
 Much of the tail is mailboxes whose three custodians are all under a fault. With six relays that is a quarter of them, and forces a wait of about 35 s.
+
+## The whole fleet on slow machines
+
+In `bench/muster`, 29,000 phones come online within a minute at nine relays, in regions 40 to 120 ms apart. In its scene `slow`, each relay has four cores of 0.3 of this machine's speed, and one relay's are of 0.12.
+With seed 7301, release 0.6.0 took turns with a build of 0.7.0 on 32 AMD EPYC cores, under one driver. Every history passed. In the first run of 0.6.0 and the last of 0.7.0, the host took much of the CPU.
+That build had the worker threads and the choice of the quickest custodian. It also had a wider first placement, which has since been taken back.
+
+| each run | 0.6.0 | 0.7.0 | target |
+| --- | --- | --- | --- |
+| **Reconnect p99, s** | 206, 90, 89 | **9.6, 11.4, 16.8** | 1, **missed** |
+| The same, p50 | 144, 38, 41 | 0.11, 0.11, 3.0 | |
+| The same, longest | 223, 117, 111 | 29, 35, 40 | |
+| Accept p99, s | 155, 58, 52 | 0.38, 0.45, 0.33 | 1, met |
+| Live delivery p99, s | 171, 85, 76 | 0.39, 0.40, 0.35 | 1, met |
+| Relays' CPU for a bundle, µs | 50, 25, 25 | 14, 15, 23 | 8, **missed** |
+
+In the two quiet runs of 0.7.0, the slowest phones waited almost wholly at the slowest relay. The other scenes have figures only for 0.6.0:
+
+| p99 (longest), s | reconnect | accept | live delivery |
+| --- | --- | --- | --- |
+| `free`: nothing is held, and a bundle takes 15 µs of the relays' CPU | 0.15 (0.72) | 0.10 (0.26) | 0.10 (0.19) |
+| `crawling`: one relay has 0.08 of a core | 0.43 (1.4) | 4.7 (45) | 4.6 (56) |
+| `overload`: each relay has two thirds of the CPU that it needs | 206 (232) | 148 (166) | 176 (195) |

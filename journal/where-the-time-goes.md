@@ -201,7 +201,7 @@ A rehearsal at a hundredth of the size, on 15 small machines, tried the scripts 
 
 ## Slow machines on one, after the workers and the choice of a custodian
 
-`bench/muster slow --seed 7301` on one machine, three runs of each build in turn. That build also had a wider first placement, which has since been taken back.
+`bench/muster slow --seed 7301` on one machine, three runs of each build in turn. That build also had a wider first placement, which has since been taken back. [The manual](../docs/performance.md#the-whole-fleet-on-slow-machines) has a later build's figures.
 
 | median | 0.6.0 | the build |
 | --- | --- | --- |

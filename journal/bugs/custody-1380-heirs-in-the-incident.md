@@ -4,4 +4,4 @@
 
 **Cause.** An heir repairs and serves on one thread. In the first rush its phones waited up to 6 s behind the repair. Then the drains starved the repair, so that some mailboxes still had only one whole copy when the relay with that copy hung.
 
-**Open.** No later build has played on separate machines.
+**Open.** `de9ca64b` has since changed how heirs are filled, and `c48819db` where long mailboxes go. Neither has played on separate machines.

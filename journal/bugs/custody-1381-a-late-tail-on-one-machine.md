@@ -7,6 +7,6 @@ Earlier turns with another seed, on another machine, had given 0.53 s for 0.6.0.
 Phones with two custodians under a fault took under a second in four of the runs, so the faults alone are not the cause. The driver was at most 10 ms late at its p99, and relays and phones together used under 14 of the 32 cores.
 In the worst run, relays refused 33,011 sends as `busy`. In the next worst, one turn of a relay took 1.15 s, and phones were told `checkpoint_stale` nearly twice as often as in the others.
 
-**Cause,** not traced. Our guess is the one disk that all nodes and the history share.
+**Cause,** not traced. Our guess is the one disk that all nodes and the history share. With its data in memory, `ba24d4f7` had no such tail in one run of the same seed: a p99 of 0.54 s, and 1.0 s at most. But the build and the machine differed too, so that does not prove it.
 
 **Open.** No fix has been tried.
