@@ -108,7 +108,7 @@ class Phone:
         self.run("await page.goto($[0])", self.url + place)
 
     def keep_data(self) -> None:
-        """As for an installed app. Otherwise Chromium deletes the app's data once a full disk fails a write of its own."""
+        """As for an installed app. Otherwise Chromium deletes its data once a full disk fails one of its writes."""
         durable = {"durable_storage": {f"{self.url.rstrip('/')},*": {"setting": 1}}}
         (self.profile / "Default").mkdir(parents=True, exist_ok=True)
         settings = {"profile": {"content_settings": {"exceptions": durable}}}
