@@ -39,6 +39,9 @@ pub struct DeviceRow {
     /// The row says that the person is in no mission. It adds no device, and its mission is empty.
     #[serde(skip_serializing_if = "Not::not")]
     pub has_left: bool,
+    /// It says so only by naming no mission, so the person may well be on the staff.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub is_unassigned: bool,
     /// Another row has this name with another id.
     #[serde(skip_serializing_if = "Not::not")]
     pub has_namesake: bool,

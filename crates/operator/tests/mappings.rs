@@ -140,3 +140,12 @@ fn a_job_title_makes_a_lead_and_an_office_a_zone() {
     assert_eq!(unread.0.len(), 2, "lines that no column uses would make nobody a lead");
     assert!(read(&format!("{mapping}lead.Cook = 'maybe'")).unwrap_err().0[0].message.contains("yes, no"));
 }
+
+#[test]
+fn a_row_that_only_lacks_a_mission_is_told_from_a_leavers() {
+    let file = "Name,Team,Status\na,red,active\nb,,active\nc,,terminated\nd (terminated),,\n";
+    let mapping = Mapping::parse(b"skip-unassigned = true").unwrap();
+    let reading = Reading { mapping, ..Reading::at("2027-03-10T12:00Z".parse().unwrap()) };
+    let rows = read_roster(file.as_bytes(), &reading).unwrap().rows.into_iter().map(|it| it.device);
+    assert_eq!(Vec::from_iter(rows.filter(|it| it.is_unassigned).map(|it| it.name)), ["b"]);
+}

@@ -74,10 +74,12 @@ impl State {
         pb::Measure { cause: self.cause_of_overstay(), ..measure(MeasureKind::RevokeDevice, phones) }
     }
 
-    /// Whether a sync has revoked the phone, so that nobody has called it stolen or its holder untrusted.
+    /// Whether a sync has revoked the phone, and no operator has suspended it. A listing must not get round a suspension.
     pub(crate) fn is_revoked_as_leaver(&self, device: DeviceIndex) -> bool {
         let restriction = self.directory.devices()[device].restriction;
-        restriction.is_revoked() && self.revokes_leavers(restriction.revoked)
+        restriction.is_revoked()
+            && self.revokes_leavers(restriction.revoked)
+            && !self.is_suspended_outright(device)
     }
 
     pub(crate) fn revokes_leavers(&self, number: u64) -> bool {

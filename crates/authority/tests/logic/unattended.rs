@@ -185,6 +185,35 @@ fn a_return_brings_a_new_phone_only_after_a_syncs_own_revocation_and_to_the_same
 }
 
 #[test]
+fn a_return_brings_no_new_phone_for_one_that_an_operator_has_suspended() {
+    let mut rig = red();
+    rig.ask(mark("desk", true)).unwrap();
+    sync(&mut rig, roster(&["ana/red", "ben/red", "cem/red"]));
+    let suspension = rig.restriction(Action::Suspend, vec![device("ana")]);
+    rig.ask(Request::Restrict(suspension)).unwrap();
+    sync(&mut rig, revoking(&["cem/red"]));
+    rig.run(seconds(10));
+    assert_eq!(sync(&mut rig, revoking(&["cem/red"])).housekeeping.revoked, ["ana", "ben"]);
+
+    let mut back = revoking(&["ana/red", "ben/red", "cem/red"]);
+    back.rows.iter_mut().for_each(|it| it.device.is_vouched_for = true);
+    assert_eq!(sync(&mut rig, back).housekeeping.new_phones, ["ben"]);
+    assert_eq!(rig.show("ana").device.state, DeviceState::Revoked);
+}
+
+#[test]
+fn one_who_is_listed_with_no_mission_is_not_revoked() {
+    let mut rig = red();
+    rig.ask(mark("desk", true)).unwrap();
+    sync(&mut rig, roster(&["ana/red", "ben/red", "cem/red"]));
+    let mut nightly = revoking(&["ana/", "ben/", "cem/red"]);
+    nightly.rows[0].device.is_unassigned = true;
+    assert_eq!(sync(&mut rig, nightly.clone()).members.leavers, 2);
+    rig.run(seconds(10));
+    assert_eq!(sync(&mut rig, nightly).housekeeping.revoked, ["ben"]);
+}
+
+#[test]
 fn a_sync_that_does_not_come_when_it_has_said_is_overdue_until_one_comes_or_none_is_to() {
     let mut rig = Rig::new(1);
     let policy = SyncPolicy { next_within_ms: Some(10_000), ..Default::default() };

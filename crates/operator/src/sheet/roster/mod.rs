@@ -315,6 +315,7 @@ impl<'a> Reader<'a> {
                     zone: zone.clone(),
                     person: id.clone(),
                     has_left: *has_left,
+                    is_unassigned: *has_left && !row.says_left,
                     has_namesake: *has_namesake,
                     names_a_device: self.names_devices(),
                     columns: if row.says_left { self.hashes(&row.speaking) } else { Vec::new() },

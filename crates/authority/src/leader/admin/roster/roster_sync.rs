@@ -60,6 +60,8 @@ pub(crate) struct RosterRows {
     /// The leavers whose rows may be namesakes'. Their old phones are out of use, and they inherit no place as a lead.
     unproven: BTreeSet<DeviceIndex>,
     said_to_have_left: BTreeSet<DeviceIndex>,
+    /// They lose their missions, but the roster still has them, so their phones are never overdue.
+    unassigned: BTreeSet<DeviceIndex>,
     /// This and the next are as in [`Settlement`].
     read_after: Option<u64>,
     staying: BTreeSet<DeviceIndex>,
@@ -96,6 +98,7 @@ impl RosterRows {
             // An export may have a server's account, in no department. Only a status or a last day takes it out.
             let is_spared = |it: &DeviceIndex| row.columns.is_empty() && call.state().is_server(*it);
             self.said_to_have_left.extend(known.filter(|it| !is_spared(it)));
+            self.unassigned.extend(known.filter(|_| row.is_unassigned));
             return Ok(());
         }
         let state = call.state();
@@ -300,7 +303,9 @@ impl Comparison {
         if self.rows.known.contains_key(&phone.line) {
             let is_back = state.is_revoked_as_leaver(index) && scope.may_invite(index);
             self.phones.to_replace.extend(is_back.then_some(index));
-        } else if revoke_after.is_some_and(|it| overdue::is_overdue(state, index, it, call.time().early)) {
+        } else if !self.rows.unassigned.contains(&index)
+            && revoke_after.is_some_and(|it| overdue::is_overdue(state, index, it, call.time().early))
+        {
             self.phones.overdue.extend(scope.may_revoke(index).then_some(index));
         }
     }
