@@ -74,11 +74,13 @@ impl State {
         pb::Measure { cause: self.cause_of_overstay(), ..measure(MeasureKind::RevokeDevice, phones) }
     }
 
-    /// Whether a sync has revoked the phone, and no operator has suspended it. A listing must not get round a suspension.
+    /// Whether a sync has revoked the phone, and no operator has suspended or revoked it. A listing must get round neither.
     pub(crate) fn is_revoked_as_leaver(&self, device: DeviceIndex) -> bool {
-        let restriction = self.directory.devices()[device].restriction;
-        restriction.is_revoked()
-            && self.revokes_leavers(restriction.revoked)
+        let phone = &self.directory.devices()[device];
+        phone.holds_name
+            && phone.restriction.is_revoked()
+            && !self.directory.holds().is_revoked_outright(phone.id)
+            && self.revokes_leavers(phone.restriction.revoked)
             && !self.is_suspended_outright(device)
     }
 

@@ -241,3 +241,34 @@ fn a_renamed_person_keeps_her_phone_and_takes_nobody_elses_name() {
     assert_eq!(sync(&mut rig, renamed).unchanged, 3);
     assert_eq!(rig.show("eva berg").device.name, "ana");
 }
+
+#[test]
+fn a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_sync() {
+    for is_restored in [false, true] {
+        let mut rig = red();
+        rig.ask(mark("desk", true)).unwrap();
+        sync(&mut rig, roster(&["ana/red", "ben/red", "cem/red"]));
+        sync(&mut rig, revoking(&["cem/red"]));
+        rig.run(seconds(10));
+        assert_eq!(sync(&mut rig, revoking(&["cem/red"])).housekeeping.revoked, ["ana", "ben"]);
+        let backup = rig.backup();
+        let [first, second] = [(); 2].map(|()| {
+            let revocation = rig.restriction(Action::Revoke, vec![device("ana")]);
+            ask!(rig, Request::Restrict(revocation) => Restricted)
+        });
+        let number = first.revocation.unwrap().number;
+        rig.await_commit(number);
+        if is_restored {
+            rig.take_over(Some(&backup));
+            rig.await_ready();
+        }
+        rig.take_over(Some(&rig.backup()));
+        rig.await_ready();
+
+        let mut back = revoking(&["ana/red", "ben/red", "cem/red"]);
+        back.rows.iter_mut().for_each(|it| it.device.is_vouched_for = true);
+        assert_eq!(sync(&mut rig, back).housekeeping.new_phones, ["ben"]);
+        assert_eq!(rig.show("ana").device.state, DeviceState::Revoked);
+        assert_eq!([first.already, second.already], [0, 1]);
+    }
+}

@@ -88,6 +88,8 @@ pub(crate) struct Holds {
     pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), (Dropout, (u64, Time))>,
     /// When each last returned to the roster with a reservation from before release 0.6.0.
     pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
+    /// The phones that anything but a sync has revoked, whether first or not. A sync's revocation bears a cause.
+    revoked_outright: BTreeSet<DeviceId>,
 }
 
 impl Holds {
@@ -98,6 +100,10 @@ impl Holds {
     /// In an order that differs between nodes.
     pub(super) fn released(&self) -> impl Iterator<Item = GrantId> {
         self.grants.iter().filter(|(_, hold)| hold.released_before.is_some()).map(|(grant, _)| *grant)
+    }
+
+    pub(crate) fn is_revoked_outright(&self, phone: DeviceId) -> bool {
+        self.revoked_outright.contains(&phone)
     }
 
     pub(crate) fn is_withdrawn(&self, grant: GrantId) -> bool {
@@ -144,6 +150,9 @@ impl Holds {
         let memberships = subjects(measure).filter_map(|phone| Some((DeviceId(phone), mission?)));
         if measure.kind() == MeasureKind::ReturnToMission && measure.is_suspension {
             self.last_resumption = number;
+        }
+        if measure.kind() == MeasureKind::RevokeDevice && measure.cause.is_empty() {
+            self.revoked_outright.extend(subjects(measure).map(DeviceId));
         }
         match measure.kind() {
             _ if measure.leaving() == LeavingKind::OfActs => self.acts.take(measure),

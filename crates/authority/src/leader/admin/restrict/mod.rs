@@ -108,7 +108,7 @@ fn select_and_log(call: &mut Call, mut restrict: Restrict, mut edges: TouchedEdg
     let spared = if may_be_late { selected.take_successors(state, selection) } else { Selected::default() };
     let pending = selected.last_pending(state);
     let revoked = if action == Action::Revoke { 0 } else { selected.leave_out_revoked(state) };
-    let [devices, grants] = selected.subjects(state);
+    let [devices, grants] = selected.subjects_for(state, action);
     let of_key = std::mem::take(&mut edges.summary);
     let touched = Touched::of(call, selection, action, edges, [&devices, &grants]);
     let mut undone = touched.describe(call);

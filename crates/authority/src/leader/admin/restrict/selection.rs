@@ -209,6 +209,18 @@ impl Selected {
         ]
     }
 
+    /// The subjects as `action` finds them. A listing can follow a sync's revocation with a new phone, so an operator's
+    /// revocation still has that to end.
+    pub(crate) fn subjects_for(&self, state: &State, action: Action) -> [Vec<Subject>; 2] {
+        let [mut devices, grants] = self.subjects(state);
+        for (device, (_, restriction)) in self.devices.iter().zip(&mut devices) {
+            if action == Action::Revoke && state.is_revoked_as_leaver(*device) {
+                restriction.revoked = 0;
+            }
+        }
+        [devices, grants]
+    }
+
     pub(crate) fn count_ended(&self, state: &State) -> usize {
         let directory = &state.directory;
         let held = self.edges.iter().filter(|grant| directory.edges().is_held(&directory.grants()[**grant]));
@@ -216,7 +228,8 @@ impl Selected {
     }
 
     pub(crate) fn count_as_wanted(&self, state: &State, action: Action) -> usize {
-        let devices = self.devices.iter().map(|device| state.directory.devices()[*device].restriction);
+        let devices = self.devices.iter().filter(|device| !state.is_revoked_as_leaver(**device));
+        let devices = devices.map(|device| state.directory.devices()[*device].restriction);
         let edges = self.edges.iter().map(|grant| state.directory.grants()[*grant].restriction);
         let is_as_wanted = |restriction: &Restriction| match action {
             Action::Revoke => restriction.is_revoked(),

@@ -51,7 +51,7 @@ impl Phones {
         // A long sync gives way to other requests.
         let is_out = |it: DeviceIndex| state.directory.leavings().is_in_no_mission(it);
         self.overdue.retain(|it| is_out(*it) && !devices[*it].restriction.is_revoked());
-        self.to_replace.retain(|it| !is_out(*it) && devices[*it].holds_name);
+        self.to_replace.retain(|it| !is_out(*it) && state.is_revoked_as_leaver(*it));
         let request = RequestId(call.turn.entropy.bytes());
         let changes = if !self.overdue.is_empty() {
             let batch = self.overdue.split_off(self.overdue.len().saturating_sub(REVOKED_AN_ENTRY));
