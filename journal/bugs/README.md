@@ -789,7 +789,7 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-606 | closed | [a fast clock took live invites out of their file](roster-606-fast-clock-drops-live-invites.md) | `a_fast_clock_takes_no_live_invite_out_of_the_file` |
 | roster-1500 | **open** | [a default lead keeps in a leaver whom the directory parks in a new unit (open)](roster-1500-default-lead-keeps-a-parked-leaver-in.md) |  |
 | roster-1501 | closed | [an operator's revocation after the sync's did not stop a new phone](roster-1501-revoking-a-revoked-leaver-changes-nothing.md) | `a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_sync` |
-| roster-1502 | **open** | [a default lead that is out of use still counts as one (open)](roster-1502-revoked-default-lead.md) |  |
+| roster-1502 | closed | [a default lead that was out of use still counted as one](roster-1502-revoked-default-lead.md) | `a_default_lead_that_cannot_send_waives_no_guard_and_is_named` |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-2 | closed | [A sender heard *expired* of a bundle that was read](truth-2-skips-believed.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-3 | closed | [`cancel` blocked nothing](truth-3-cancel-blocked-nothing.md) | [test_truth](../../regressions/tests/test_truth.py) |

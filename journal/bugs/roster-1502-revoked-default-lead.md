@@ -1,7 +1,11 @@
-# roster-1502: a default lead that is out of use still counts as one (open)
+# roster-1502: a default lead that was out of use still counted as one
 
 **Found by** a review of the unattended sync, on `postern dev`.
 
-**How it shows.** The server that `--default-lead` names is revoked. A sync still moves people to a new mission without `--new-mission`, and answers "New missions, with the default rule and leads". No order of that mission can come until the server is replaced. By the code, the same goes for a lead that is suspended or has left.
+**How it showed.** The server that `--default-lead` named was revoked. A sync still moved people to a new mission without `--new-mission`, and answered "New missions, with the default rule and leads". No order of that mission could come.
 
-**Cause.** `are_led` in `roster_sync.rs` reads the request's names, and not the leads that can send.
+**Cause.** The guard read the request's names, and not the leads that can send.
+
+**Fix.** Only a lead that is not revoked or suspended, and has not left, waives the guard. The answer names the others under `leads_out_of_use`. A revoked or suspended lead still gets its place in a mission that is meant, so that `device replace` or `resume` mends all.
+
+**Test.** `a_default_lead_that_cannot_send_waives_no_guard_and_is_named`.

@@ -50,8 +50,10 @@ pub struct Housekeeping {
     pub spared: Vec<String>,
     /// The leavers that were added by name, and that no roster has ever listed. Each may be a server that lacks its mark.
     pub never_listed: Vec<String>,
-    /// The new missions that get the default rule and leads.
+    /// The new missions that get the default rule, and the default leads that have not left.
     pub founded: Vec<String>,
+    /// The default leads that are revoked or suspended, or have left, and so send no orders.
+    pub leads_out_of_use: Vec<String>,
     /// The leavers whose time is up, and whose phones it revokes.
     pub revoked: Vec<String>,
     /// Those who are back after a sync has revoked their phones. Each gets an invite for a new one.

@@ -272,3 +272,22 @@ fn a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_s
         assert_eq!([first.already, second.already], [0, 1]);
     }
 }
+
+#[test]
+fn a_default_lead_that_cannot_send_waives_no_guard_and_is_named() {
+    for action in [Some(Action::Revoke), Some(Action::Suspend), None] {
+        let mut rig = red();
+        rig.ask(mark("desk", true)).unwrap();
+        let mut moving = led_by("desk", &["ana/red", "ben/blue", "desk/"]);
+        if let Some(action) = action {
+            let restriction = rig.restriction(action, vec![device("desk")]);
+            rig.ask(Request::Restrict(restriction)).unwrap();
+        } else {
+            moving.rows[2].device.columns = vec![7];
+        }
+        let refusal = rig.ask(Request::SyncRoster(moving.clone())).unwrap_err();
+        assert!(refusal.message.contains("--new-mission blue"), "{action:?}: {}", refusal.message);
+        let meant = SyncRoster { meant_missions: Some(vec!["blue".into()]), ..moving };
+        assert_eq!(sync(&mut rig, meant).housekeeping.leads_out_of_use, ["desk"]);
+    }
+}

@@ -138,10 +138,15 @@ fn describe(synced: &DevicesAdded) -> String {
 }
 
 fn describe_housekeeping(housekeeping: &Housekeeping, revoked_count: usize) -> String {
-    let Housekeeping { spared, never_listed, founded, revoked, new_phones } = housekeeping;
+    let Housekeeping { spared, never_listed, founded, leads_out_of_use, revoked, new_phones } = housekeeping;
+    let defaults = match leads_out_of_use[..] {
+        [] => "New missions, with the default rule and leads",
+        _ => "New missions, with the default rule",
+    };
     let lines = [
         ("Not listed, and spared as servers", spared, spared.len()),
-        ("New missions, with the default rule and leads", founded, founded.len()),
+        (defaults, founded, founded.len()),
+        ("Default leads that are OUT OF USE, and send no orders", leads_out_of_use, leads_out_of_use.len()),
         ("Off the roster for too long, and REVOKED for good", revoked, revoked_count),
         ("Back after their phones were revoked, and invited anew", new_phones, new_phones.len()),
         ("CUT OFF, though no roster has ever listed them", never_listed, never_listed.len()),

@@ -182,6 +182,10 @@ struct Comparison {
     spared: Vec<DeviceIndex>,
     phones: Phones,
     founding: Founding,
+    /// The default leads that can send no order.
+    leads_out_of_use: Vec<DeviceIndex>,
+    /// Whether a new mission's members get their orders, and strangers whom a slip puts there get no edge to each other.
+    are_new_missions_led: bool,
 }
 
 /// What a sync had set out to do when it overtook a job.
@@ -312,8 +316,19 @@ impl Comparison {
 
     fn plan_founding(&mut self, state: &State, sync: &SyncRoster) -> Result<(), Error> {
         let (mut leads, rows) = (founding::default_leads(state, &sync.policy)?, &self.rows);
-        leads.retain(|it| !rows.said_to_have_left.contains(it) && !state.directory.leavings().is_leaver(*it));
+        let has_left = |it: &DeviceIndex| {
+            rows.said_to_have_left.contains(it) || state.directory.leavings().is_leaver(*it)
+        };
+        let is_out_of_use = |it: &DeviceIndex| {
+            let restriction = state.directory.devices()[*it].restriction;
+            has_left(it) || restriction.is_revoked() || restriction.is_suspended()
+        };
+        self.leads_out_of_use = leads.iter().copied().filter(is_out_of_use).collect();
         let Some(talk) = sync.policy.talk() else { return Ok(()) };
+        self.are_new_missions_led =
+            leads.len() > self.leads_out_of_use.len() && matches!(talk, Talk::Leads | Talk::Announce);
+        // One that is revoked or suspended gets its place, and leads once it is replaced or resumed.
+        leads.retain(|it| !has_left(it));
         let known = rows.known.iter().map(|(line, listed)| (Some(*line), listed));
         let all = known.chain(rows.joiners.values().map(|it| (None, it)));
         let places = all.flat_map(|(line, listed)| listed.missions.iter().map(move |it| (line, it)));
@@ -335,6 +350,7 @@ impl Comparison {
                 unlisted.filter(is_in_use).filter(|it| state.is_never_listed(*it)),
             )),
             founded: self.founding.missions().take(LISTED_MAX).map(ToString::to_string).collect(),
+            leads_out_of_use: first(&self.leads_out_of_use),
             revoked: first(&self.phones.overdue),
             new_phones: first(&self.phones.to_replace),
         }
@@ -408,9 +424,7 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             let leavers = || unlisted().filter(|it| it.is_leaver || !it.parts.is_empty());
             summary.leavers = leavers().count();
             let listed = rows.known.values().chain(rows.joiners.values()).flat_map(|it| &it.missions);
-            // Such a mission's members get their orders, and strangers whom a slip puts there get no edge to each other.
-            let are_led = !sync.policy.default_leads.is_empty()
-                && matches!(sync.policy.talk(), Some(Talk::Leads | Talk::Announce));
+            let are_led = comparison.are_new_missions_led;
             let movers = (if are_led { &[] } else { &regroupings[..] }, &rows.people.unproven_movers);
             let doubtful_missions = (sync.meant_missions.as_ref())
                 .map(|meant| new_missions::in_doubt(call.state(), listed.map(|it| &*it.0), movers, meant));
