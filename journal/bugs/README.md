@@ -787,7 +787,7 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-261 | closed | [a day for never, with an offset, makes a leaver](roster-261-never-with-an-offset.md) | [test_never_with_an_offset_makes_a_leaver](../../regressions/tests/permission/test_never_with_an_offset_makes_a_leaver.py) |
 | roster-262 | closed | [a western offset is still read as a time](roster-262-western-offset-read-as-a-time.md) | [test_western_offset_is_still_read_as_a_time](../../regressions/tests/permission/test_western_offset_is_still_read_as_a_time.py) |
 | roster-606 | closed | [a fast clock took live invites out of their file](roster-606-fast-clock-drops-live-invites.md) | `a_fast_clock_takes_no_live_invite_out_of_the_file` |
-| roster-1500 | **open** | [a default lead keeps in a leaver whom the directory parks in a new unit (open)](roster-1500-default-lead-keeps-a-parked-leaver-in.md) |  |
+| roster-1500 | **open** | [a default lead keeps in a leaver whom the directory parks in a new unit (open)](roster-1500-default-lead-keeps-a-parked-leaver-in.md) | `a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_movers_are_held` |
 | roster-1501 | closed | [an operator's revocation after the sync's did not stop a new phone](roster-1501-revoking-a-revoked-leaver-changes-nothing.md) | `a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_sync` |
 | roster-1502 | closed | [a default lead that was out of use still counted as one](roster-1502-revoked-default-lead.md) | `a_default_lead_that_cannot_send_waives_no_guard_and_is_named` |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |

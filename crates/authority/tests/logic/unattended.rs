@@ -291,3 +291,26 @@ fn a_default_lead_that_cannot_send_waives_no_guard_and_is_named() {
         assert_eq!(sync(&mut rig, meant).housekeeping.leads_out_of_use, ["desk"]);
     }
 }
+
+#[test]
+fn a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_movers_are_held() {
+    for unit in ["Offboarding", "To be deleted", "Ausgeschieden", "Staff/Ex-Employees"] {
+        let mut rig = red();
+        rig.ask(mark("desk", true)).unwrap();
+        // Once a joiner had made the mission, nothing would guard it.
+        let joining = led_by("desk", &["ana/red", "ben/red", &format!("cem/{unit}")]);
+        assert_eq!(rig.ask(Request::SyncRoster(joining)).unwrap_err().leavers, []);
+
+        let mut parking = led_by("desk", &["ana/Export", &format!("ben/{unit}")]);
+        let refusal = rig.ask(Request::SyncRoster(parking.clone())).unwrap_err();
+        assert!(refusal.message.contains("for leavers") && !refusal.message.contains("Export"), "{unit}");
+        let refused = RefusedRoster { leavers: refusal.leavers, ..Default::default() };
+        assert_eq!(ask!(rig, Request::HoldLeavers(refused) => Restricted).device_names, ["ben"]);
+        assert_eq!(rig.show("ben").device.state, DeviceState::Suspended);
+
+        parking.meant_missions = Some(vec![unit.into()]);
+        parking.rows[1].device.is_vouched_for = true;
+        assert_eq!(sync(&mut rig, parking).people.resumed, ["ben"]);
+        assert_eq!(places(&mut rig, "ben"), [unit]);
+    }
+}

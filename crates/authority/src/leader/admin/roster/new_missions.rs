@@ -3,11 +3,14 @@
 //! Such a slip can be any word of any language, so no list has them all. But each does the same harm: it moves a phone
 //! to where no order comes. So a sync makes no mission unasked that takes a phone out of one with a rule. A joiner
 //! leaves none, and for her only the name's form can tell.
+//!
+//! A default lead ends that harm, but would send its orders to leavers whom a directory parks in a unit of their own.
+//! Their rows are the same as those of a new team, so there too only the name can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Error, Talk};
-use postern_names::is_same_name;
+use postern_names::{is_same_name, name_key};
 
 use crate::leader::admin::missions::members::Regrouping;
 use crate::leader::admin::session::check;
@@ -18,6 +21,11 @@ use crate::state::{DeviceIndex, NewDevice, Part, State};
 const NAMES_MARKS: &str = "-_./&',()+";
 /// How programs print a value that is no text.
 const LITERALS: [&str; 7] = ["undefined", "nil", "nan", "nat", "true", "false", "0"];
+/// How words begin in the names of units for leavers. A space stands for a word's end.
+const FOR_LEAVERS: &str = "offboard,off board,leaver,leaving ,left company,delet,disabled ,deactiv,deprovision,inactive ,\
+    terminat,separated ,departed ,former ,ex employ,ex staff,exited ,alumni ,archived ,\
+    ausgeschieden,ausgetreten,austritt,ehemalig,deaktiviert,inaktiv,gelöscht,löschen ,\
+    anciens ,sortis ,désactivé,bajas ,desligad,cessati ,uit dienst";
 /// Among the missions that are meant, this stands for all.
 const ANY: &str = "*";
 const NAMED_MAX: usize = 10;
@@ -42,10 +50,26 @@ pub(super) fn in_doubt<'a>(
         joined.chain(kept_out.get(&it.device).into_iter().flatten().map(String::as_str))
     });
     let mut all = BTreeSet::from_iter(listed.filter(|it| looks_like_code(it)).chain(moved_to));
-    all.retain(|name| {
-        check::mission(state, name).is_err() && !meant.iter().any(|it| it == ANY || is_same_name(it, name))
-    });
+    all.retain(|name| is_unasked(state, name, meant));
     all
+}
+
+/// Those of the `new` missions that may be units for leavers, and are not `meant`.
+pub(super) fn for_leavers<'a>(
+    state: &State,
+    new: impl Iterator<Item = &'a str>,
+    meant: &[String],
+) -> BTreeSet<&'a str> {
+    new.filter(|name| suggests_leavers(name) && is_unasked(state, name, meant)).collect()
+}
+
+fn is_unasked(state: &State, name: &str, meant: &[String]) -> bool {
+    check::mission(state, name).is_err() && !meant.iter().any(|it| it == ANY || is_same_name(it, name))
+}
+
+fn suggests_leavers(name: &str) -> bool {
+    let words = format!(" {} ", name_key(name).replace(|it: char| !it.is_alphanumeric(), " "));
+    FOR_LEAVERS.split(',').any(|start| words.contains(&format!(" {start}")))
 }
 
 /// For an import, which takes nobody out of a mission.
@@ -63,8 +87,14 @@ pub(crate) fn check_of_joiners(state: &State, joiners: &[NewDevice], meant: &[St
 /// Each with the option that overrules it.
 pub(super) fn objections(doubtful: &BTreeSet<&str>) -> impl Iterator<Item = (String, String)> {
     doubtful.iter().take(NAMED_MAX).map(|name| {
-        let reason =
-            format!("{name:?} is no mission yet, and may be a slip that keeps its members from their orders");
+        let reason = if suggests_leavers(name) {
+            format!(
+                "{name:?} would become a mission, though its name suggests a unit for leavers \
+                 (for such a unit, add `word.\"HEADING\".{name:?} = \"left\"` to the mapping)"
+            )
+        } else {
+            format!("{name:?} is no mission yet, and may be a slip that keeps its members from their orders")
+        };
         (reason, format!("--new-mission {}", argument(name)))
     })
 }

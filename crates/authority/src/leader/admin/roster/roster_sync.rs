@@ -428,13 +428,16 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
             let movers = (if are_led { &[] } else { &regroupings[..] }, &rows.people.unproven_movers);
             let doubtful_missions = (sync.meant_missions.as_ref())
                 .map(|meant| new_missions::in_doubt(call.state(), listed.map(|it| &*it.0), movers, meant));
+            let for_leavers = (sync.meant_missions.as_ref()).map_or_else(BTreeSet::new, |meant| {
+                new_missions::for_leavers(call.state(), comparison.founding.missions().map(|it| &**it), meant)
+            });
             let effects = Effects {
                 population: *population,
                 leavers: summary.leavers,
                 unproven_movers: leavers()
                     .filter(|it| rows.people.unproven_movers.contains_key(&it.device))
                     .count(),
-                doubtful_missions: doubtful_missions.unwrap_or_default(),
+                doubtful_missions: &doubtful_missions.unwrap_or_default() | &for_leavers,
                 regroupings: &regroupings,
                 edges: &summary.edges,
                 ended_announcements: forecast.ended_announcements,
@@ -449,7 +452,14 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                 let is_whole = unusual::objection(call, &effects.if_vouched_for(), allowance).is_none();
                 let sure =
                     leavers().filter(|it| is_whole && !rows.people.unproven_movers.contains_key(&it.device));
-                let leavers = sure.take(FRAME_ROWS_MAX).map(|it| devices[it.device].id).collect();
+                // The refusal would leave them their old missions' mail.
+                let parked = regroupings.iter().filter(|it| {
+                    let listed = rows.known.get(&devices[it.device].line);
+                    listed.is_some_and(|it| it.missions.iter().all(|(name, _)| for_leavers.contains(&**name)))
+                        && !call.state().is_server(it.device)
+                });
+                let leavers =
+                    sure.chain(parked).take(FRAME_ROWS_MAX).map(|it| devices[it.device].id).collect();
                 return Err(Error { leavers, ..unusual::refusal(objection) });
             }
             let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();
