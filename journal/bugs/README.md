@@ -462,6 +462,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-993 | closed | [0.6.0's command called a refused sync half done](permit-993-refused-sync-is-called-half-done.md) | [test_doubt_holds_mail](../../regressions/tests/permission/test_doubt_holds_mail.py) |
 | permit-1120 | closed | [a release calls a time that the authority has just shown the future](permit-1120-a-shown-time-is-called-the-future.md) | `a_release_may_name_a_time_that_the_authority_has_just_shown` |
 | permit-1360 | closed | [a long command is taken for unserved, and stops all deliveries](permit-1360-a-long-command-stops-all-deliveries.md) |  |
+| permit-1520 | closed | [the hold for a hub's leaving ended before its edges were closed](permit-1520-a-hubs-hold-ends-before-its-last-part.md) | `a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for` |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |

@@ -167,3 +167,27 @@ fn a_hub_that_has_left_has_last_reports_on_the_edges_of_every_part() {
     rig.release("desk");
     assert_eq!(reports.map(|it| rig.hands_over(it)), [true; 2]);
 }
+
+/// permit-1520.
+#[test]
+fn a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for() {
+    let narrowing = Request::SetMissions(rule("everyone", Talk::None));
+    for ending in [leaving(), regroup("desk", None, Some(("everyone", false))), narrowing] {
+        let mut rig = star();
+        rig.keep(rig.operator, &ending);
+        rig.run(seconds(5));
+        assert_eq!(open_edges(&mut rig), 0);
+        let reports = ["d0", "d59"].map(|from| rig.mail(from, "desk"));
+        begin(&mut rig, ending);
+        let until = rig.now + seconds(10);
+        while rig.now < until {
+            rig.step();
+            assert!(reports.iter().all(|it| !rig.verdicts(*it, is_release).contains(&true)));
+        }
+        assert_eq!(count(&rig, MeasureKind::ResumeGrant), 2 * PHONES, "the hold has not ended");
+    }
+}
+
+fn is_release(verdict: Verdict) -> bool {
+    matches!(verdict, Verdict::Release(_))
+}

@@ -34,16 +34,18 @@ pub(crate) struct Weighing {
     has_lifted_marks: bool,
 }
 
-/// Only a revocation can end a hold, and only a new grant or member can get past it.
+/// Only a revocation or a hub's last part can end a hold, and only a new grant or member can get past it.
 #[derive(Clone, Copy, PartialEq)]
 struct Seen {
     revocation: u64,
+    has_remainders: bool,
     edges: Edges,
 }
 
 impl Seen {
     fn of(state: &State, reign: &Reign) -> Self {
-        Self { revocation: state.revocations.latest(), edges: reign.edges(state) }
+        let has_remainders = !state.directory.remainders.is_empty();
+        Self { revocation: state.revocations.latest(), has_remainders, edges: reign.edges(state) }
     }
 }
 
@@ -220,7 +222,9 @@ fn is_done(state: &State, operation: &Operation, losses: &Losses) -> bool {
     let holds_a_loser = devices.iter().any(|it| losses.devices.contains(it))
         || grants.iter().any(|it| losses.grants.contains(it));
     let holds_any = !(devices.is_empty() && grants.is_empty());
-    !(is_unresolved || holds_a_loser || (losses.is_unfinished && holds_any) || !losses.keys.is_empty())
+    // A dry run finds a hub out of its mission from the first entry on, while most of its edges are still open.
+    let is_unfinished = losses.is_unfinished || !state.directory.remainders.is_empty();
+    !(is_unresolved || holds_a_loser || (is_unfinished && holds_any) || !losses.keys.is_empty())
 }
 
 /// The changes that take a kept request into the log.
