@@ -191,3 +191,49 @@ fn a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for() {
 fn is_release(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Release(_))
 }
+
+#[test]
+#[should_panic(expected = "restore-1521")]
+fn a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge() {
+    let mut rig = star();
+    let phones = phones();
+    rig.grant(&Vec::from_iter(phones.iter().map(|it| (it.as_str(), "desk"))));
+    rig.set(rule("everyone", Talk::None));
+    assert_eq!(open_edges(&mut rig), PHONES);
+    let (backup, replacement) = (rig.backup(), rig.replacement("desk", false));
+    let known = rig.relays[0].grants.len();
+    begin(&mut rig, replacement.clone());
+    while rig.relays[0].grants.len() == known {
+        rig.step();
+    }
+    assert!(rig.authority.has_remainders());
+    rig.take_over(Some(&backup));
+    rig.await_ready();
+    rig.obey(replacement);
+    rig.run(seconds(15));
+    let open = open_edges(&mut rig);
+    let anew = rig.replacement("desk", false);
+    rig.obey(anew);
+    assert_eq!(open_edges(&mut rig), PHONES, "a further replacement brings them back");
+    assert_eq!(open, PHONES, "restore-1521");
+}
+
+#[test]
+#[should_panic(expected = "restore-1522")]
+fn a_member_who_returns_reopens_no_edge_to_one_whose_leaving_is_held_up() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let order = rig.admitted_order("ana", "ben", "ridge");
+    rig.obey(regroup("ana", Some("ridge"), None));
+    rig.keep(rig.operator, &regroup("ben", Some("ridge"), None));
+    rig.run(seconds(10));
+    assert!(!rig.hands_over(order) && !rig.is_open("hq", "ben"));
+    rig.send(rig.operator, regroup("ana", None, Some(("ridge", false))));
+    let (until, mut was_open) = (rig.now + seconds(5), false);
+    while rig.now < until {
+        rig.step();
+        was_open |= rig.verdicts(order, is_release).contains(&true);
+    }
+    assert!(!rig.hands_over(order));
+    assert!(!was_open, "restore-1522");
+}
