@@ -218,22 +218,35 @@ fn a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge() {
     assert_eq!(open, PHONES, "restore-1521");
 }
 
+/// restore-1522. Without `hq`, Ben has no open edge at all.
 #[test]
-#[should_panic(expected = "restore-1522")]
 fn a_member_who_returns_reopens_no_edge_to_one_whose_leaving_is_held_up() {
-    let mut rig = ridge();
-    rig.set(rule("ridge", Talk::All));
-    let order = rig.admitted_order("ana", "ben", "ridge");
-    rig.obey(regroup("ana", Some("ridge"), None));
-    rig.keep(rig.operator, &regroup("ben", Some("ridge"), None));
-    rig.run(seconds(10));
-    assert!(!rig.hands_over(order) && !rig.is_open("hq", "ben"));
-    rig.send(rig.operator, regroup("ana", None, Some(("ridge", false))));
-    let (until, mut was_open) = (rig.now + seconds(5), false);
-    while rig.now < until {
-        rig.step();
-        was_open |= rig.verdicts(order, is_release).contains(&true);
+    let (bens_leaving, narrowing) = (regroup("ben", Some("ridge"), None), rule("ridge", Talk::None));
+    for (gone, ending) in [
+        (&["ana"][..], bens_leaving.clone()),
+        (&["ana", "hq"], bens_leaving),
+        (&["ana"], Request::SetMissions(narrowing)),
+    ] {
+        let mut rig = ridge();
+        rig.set(rule("ridge", Talk::All));
+        let order = rig.admitted_order("ana", "ben", "ridge");
+        gone.iter().for_each(|name| _ = rig.obey(regroup(name, Some("ridge"), None)));
+        rig.keep(rig.operator, &ending);
+        rig.run(seconds(10));
+        assert!(!rig.hands_over(order) && !rig.is_open("hq", "ben"));
+        rig.send(rig.operator, regroup("ana", None, Some(("ridge", false))));
+        let (until, mut was_open) = (rig.now + seconds(5), false);
+        while rig.now < until {
+            rig.step();
+            was_open |= rig.verdicts(order, is_release).contains(&true);
+        }
+        assert!(!rig.hands_over(order));
+        assert!(!was_open, "restore-1522");
+        rig.obey(ending);
+        rig.run(seconds(5));
+        assert!(!rig.hands_over(order));
+        rig.obey(regroup("ben", None, Some(("ridge", false))));
+        rig.set(rule("ridge", Talk::All));
+        assert!(rig.is_open("ana", "ben"), "the hold has outlasted its request");
     }
-    assert!(!rig.hands_over(order));
-    assert!(!was_open, "restore-1522");
 }

@@ -84,6 +84,7 @@ pub(crate) fn forecast(
             // An edge that stays open counts too if it may carry the orders of a mission that one end leaves.
             let edges = [&difference.held, &difference.ending_later, &carriers.edges, &carriers.to_dropouts];
             losses.add_rearrangement(directory, &change, edges.into_iter().flatten().copied());
+            losses.add_held_edges(directory, &change, !difference.held.is_empty());
         }
         let fingerprint = difference.fingerprint(directory);
         let mut ended_announcements = Announcements::default();

@@ -6,7 +6,7 @@ use postern_admin::Action;
 use postern_wire::pb::MeasureKind;
 use postern_wire::{PublicKey, pb};
 
-use crate::state::{DeviceIndex, Directory, GrantIndex, Rearrangement, State, subjects};
+use crate::state::{DeviceIndex, Directory, GrantIndex, Move, Part, Rearrangement, State, subjects};
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -42,6 +42,34 @@ impl Losses {
         let leavers = change.leavers.iter().map(|it| &directory.devices()[*it]);
         self.devices.extend(leavers.filter(|it| !it.restriction.is_revoked()).map(|it| it.id.0));
         self.add_edges(directory, edges);
+    }
+
+    /// The edges that are held already, of those who lose a part. A revocation reopens one as soon as its far end
+    /// returns, before any look at the request. `closes_edges` tells a rule that narrows from one that is in force.
+    pub(crate) fn add_held_edges(
+        &mut self,
+        directory: &Directory,
+        change: &Rearrangement,
+        closes_edges: bool,
+    ) {
+        let (missions, edges) = (directory.missions(), directory.edges());
+        let loses = |it: &&Move| {
+            let present = missions.by_name(&it.mission).map(|mission| directory.part(it.device, mission));
+            matches!(
+                (present, it.part),
+                (Some(Part::Lead | Part::Member), Part::Outsider) | (Some(Part::Lead), Part::Member)
+            )
+        };
+        let narrowed =
+            change.rules.iter().filter(|_| closes_edges).filter_map(|(name, _)| missions.by_name(name));
+        let members = narrowed.flat_map(|it| &missions.members(it).all).copied();
+        let losers =
+            BTreeSet::from_iter(change.moves.iter().filter(loses).map(|it| it.device).chain(members));
+        let grants = losers.into_iter().flat_map(|it| edges.grants_of_name(it));
+        self.add_edges(
+            directory,
+            grants.filter(|it| edges.is_held(&directory.grants()[*it]) && edges.is_latest(*it)),
+        );
     }
 
     /// Leaves out what is suspended for the measure's cause already, unless the request revokes.
