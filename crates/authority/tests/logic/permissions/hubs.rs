@@ -17,8 +17,12 @@ fn phones() -> Vec<String> {
 
 /// `desk` leads `everyone`, to and from all the phones.
 fn star() -> Rig {
+    star_with_hubs_above(EDGES_AN_ENTRY)
+}
+
+fn star_with_hubs_above(edges: usize) -> Rig {
     let mut rig = Rig::without_relays(64);
-    rig.make_hubs_above(EDGES_AN_ENTRY);
+    rig.make_hubs_above(edges);
     rig.add_relays(1);
     rig.await_ready();
     rig.add_devices("ridge", &phones());
@@ -185,6 +189,35 @@ fn a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for() {
             assert!(reports.iter().all(|it| !rig.verdicts(*it, is_release).contains(&true)));
         }
         assert_eq!(count(&rig, MeasureKind::ResumeGrant), 2 * PHONES, "the hold has not ended");
+    }
+}
+
+/// restore-1523.
+#[test]
+fn a_kept_request_holds_the_edges_that_its_interrupted_first_try_has_left_open() {
+    let narrowing = Request::SetMissions(rule("everyone", Talk::None));
+    for ending in [leaving(), regroup("desk", None, Some(("everyone", false))), narrowing] {
+        // With one edge a part, the first lease comes before the last of them.
+        let mut rig = star_with_hubs_above(4);
+        let reports = Vec::from_iter(phones().iter().map(|from| rig.mail(from, "desk")));
+        begin(&mut rig, ending.clone());
+        rig.now = rig.now + seconds(60);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.take_over(Some(&rig.backup()));
+        rig.keep(rig.operator, &ending);
+        let deadline = rig.now + seconds(30);
+        while rig.relays.iter().any(|it| it.leased_at.is_none()) {
+            assert!(rig.now < deadline, "no lease came");
+            rig.step();
+        }
+        assert!(rig.authority.has_remainders(), "the edges were closed before any lease");
+        while rig.authority.has_remainders() {
+            assert!(rig.now < deadline, "the parts never end");
+            assert!(reports.iter().all(|it| !rig.verdicts(*it, is_release).contains(&true)), "restore-1523");
+            rig.step();
+        }
+        rig.run(seconds(5));
+        assert!(open_edges(&mut rig) == 0 && !rig.has_problem("mail_held"));
     }
 }
 

@@ -6,13 +6,13 @@ use postern_wire::pb::MeasureKind;
 
 use crate::leader::admin::issued_by::Touched;
 use crate::leader::admin::issued_by::edges::{TouchedEdges, by_key, withdrawal};
-use crate::leader::admin::missions::rearrange::{self, Counting};
+use crate::leader::admin::missions::rearrange::{self, Counting, EDGES_A_STEP};
 use crate::leader::admin::restrict::selection::Selected;
-use crate::leader::admin::session::call::{Call, Outcome, done};
+use crate::leader::admin::session::call::{Call, Outcome, Step, done, repeat};
 use crate::leader::admin::session::dispatch::{RowsAhead, dispatch};
 use crate::leader::admin::session::losses::Losses;
 use crate::leader::admin::session::{check, scope};
-use crate::state::{GrantIndex, measure};
+use crate::state::{Difference, GrantIndex, Rearrangement, measure};
 
 fn losses<'a>(call: &'a mut Call) -> &'a mut Losses {
     call.so_far.losses.get_or_insert_default()
@@ -69,6 +69,42 @@ pub(super) fn preview(call: &mut Call, mut request: Request, is_first: bool) -> 
         _ => return Err(Error::new(ErrorKind::Forbidden, "it takes nothing away")),
     }
     dispatch(call, request, &mut RowsAhead::default())
+}
+
+/// Whether an earlier try of the request can have left a hub's edges to later entries.
+pub(super) fn may_have_left_remainder(request: &Request) -> bool {
+    match request {
+        Request::ChangeMembers(_) | Request::SetMissions(_) | Request::SyncRoster(_) => true,
+        Request::Restrict(restrict) => restrict.selection.issued_by.is_some(),
+        _ => false,
+    }
+}
+
+/// Counts the edges that hubs' remainders have yet to close, which no dry run finds once the first entry is logged.
+/// It does not matter whose they are, since nothing permits them.
+pub(super) fn add_remainders(
+    call: &mut Call,
+    then: impl FnOnce(&mut Call) -> Outcome + Send + 'static,
+) -> Outcome {
+    let directory = &call.state().directory;
+    if directory.remainders.is_empty() {
+        return then(call);
+    }
+    let reviewed = directory.remainders.iter().flat_map(|it| &it.hubs).copied().collect();
+    let change = Rearrangement { reviewed, ..Default::default() };
+    let mut work = Some((Difference::begin(directory, &change, call.time().early), then));
+    repeat(move |call| {
+        let directory = &call.state().directory;
+        call.go_on();
+        let Some((difference, then)) = work.take_if(|(it, _)| it.advance(directory, &change, EDGES_A_STEP))
+        else {
+            return Ok(Step::Wait);
+        };
+        if !difference.held.is_empty() {
+            losses(call).add_rearrangement(directory, &change, difference.held.into_iter());
+        }
+        then(call)
+    })
 }
 
 /// One name from another mission refuses a limited key's whole request, but must not let its own phone collect.

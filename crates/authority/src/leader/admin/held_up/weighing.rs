@@ -8,7 +8,7 @@ use postern_wire::limits::CHECKPOINT_WIDTH_MAX;
 use postern_wire::{BootTime, DeviceId, GrantId, Hash, LinkId, RequestId, Time};
 
 use super::ending::{end, turn_hold};
-use super::preview::preview;
+use super::preview::{add_remainders, may_have_left_remainder, preview};
 use crate::leader::admin::session::attempt::Attempt;
 use crate::leader::admin::session::call::{Call, Outcome, SoFar, Step, Task, done};
 use crate::leader::admin::session::losses::Losses;
@@ -67,8 +67,10 @@ impl Preview {
             .map(|(it, once)| Attempt::of(state, operation.asker, it, *once, Hash::default()));
         let so_far = SoFar { attempt: attempt.unwrap_or_default(), ..SoFar::nothing(operation.what.role) };
         let task = Box::new(move |call: &mut Call| match request.take() {
-            Some((request, _)) if is_late_repeat(call, &request, is_first) => done(Response::Done),
-            Some((request, _)) => preview(call, call.state().steps.in_network_time(request), is_first),
+            Some((request, _)) if is_first && may_have_left_remainder(&request) => {
+                add_remainders(call, move |call| look_at(call, request, is_first))
+            }
+            Some((request, _)) => look_at(call, request, is_first),
             None => unreadable(call),
         });
         Self { operation, operator, seen: Seen::of(state, reign), so_far, task }
@@ -155,6 +157,13 @@ impl Weighing {
         turn.wake_at(at.max(now));
         (at <= now).then_some(operation)
     }
+}
+
+fn look_at(call: &mut Call, request: Request, is_first: bool) -> Outcome {
+    if is_late_repeat(call, &request, is_first) {
+        return done(Response::Done);
+    }
+    preview(call, call.state().steps.in_network_time(request), is_first)
 }
 
 fn unreadable(call: &mut Call) -> Outcome {

@@ -11,7 +11,7 @@ use crate::leader::admin::session::scope::Scope;
 use crate::state::{Change, DeviceIndex, Difference, GrantIndex, Rearrangement, Verb};
 
 /// A few milliseconds of look-ups.
-const EDGES_A_STEP: usize = 8_192;
+pub(crate) const EDGES_A_STEP: usize = 8_192;
 /// The audit trail names every change, in as many lines of about this length as that takes.
 const SUBJECT_BYTES_A_LINE: usize = 3_000;
 
