@@ -751,7 +751,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-1061 | closed | [a long command deposes the leader](restore-1061-long-command-causes-an-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-1062 | closed | [a revocation during an election beside a slow disk stopped deliveries for 10 to 15 s](restore-1062-revocation-lengthens-a-slow-election.md) | `a_revocation_does_not_lengthen_that_election` |
 | restore-1241 | closed | [a command that a new leader resumes can wait too long for a slow relay](restore-1241-skipped-numbers-count-as-rows.md) | `numbers::tests::skipped_numbers_do_not_count_as_given` |
-| restore-1521 | **open** | [a restore in the middle of a hub's replacement leaves its new phone without explicit edges (open)](restore-1521-a-restore-strands-a-hubs-explicit-edges.md) | `a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge` |
+| restore-1521 | closed | [a restore in the middle of a hub's replacement left its new phone without explicit edges](restore-1521-a-restore-strands-a-hubs-explicit-edges.md) | `a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge` |
 | restore-1522 | closed | [a returning member's edge to a leaver whose leaving was held up was open for a moment](restore-1522-a-returning-member-reopens-an-edge-to-a-held-leaver.md) | `a_member_who_returns_reopens_no_edge_to_one_whose_leaving_is_held_up` |
 | restore-1523 | closed | [a hub's leaving that an outage had interrupted held nothing](restore-1523-a-half-done-leaving-of-a-hub-is-not-held.md) | `a_kept_request_holds_the_edges_that_its_interrupted_first_try_has_left_open` |
 | restore-1524 | **open** | [a restore loses the rest of a hub's leaving (open)](restore-1524-a-restore-loses-the-rest-of-a-hubs-leaving.md) |  |

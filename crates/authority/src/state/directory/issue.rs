@@ -144,6 +144,32 @@ impl Directory {
         }
     }
 
+    /// After a restore. Relays give a hub's new card back, but what that phone was yet to be given was only in the log.
+    pub(in crate::state) fn resume_passing_on(&mut self, now: Time) {
+        let hubs = self.grants.counts_by_line().filter(|it| self.remainders.is_too_many(it.1)).map(|it| it.0);
+        for hub in Vec::from_iter(hubs) {
+            let grants = self.edges().grants_of_name(hub).filter(|it| self.is_stranded(*it, now)).collect();
+            self.remainders.add(Remainder { hubs: vec![hub], work: Work::PassOn, grants, now });
+        }
+    }
+
+    /// Whether an earlier phone's grant speaks for an edge that is permitted, and that the present phones never had.
+    fn is_stranded(&self, index: GrantIndex, now: Time) -> bool {
+        let (edges, grant) = (self.edges(), &self.grants[index]);
+        let ends = [grant.sender, grant.recipient].map(|end| self.devices.holder(end));
+        // Their own grant may be lost, while a revocation that has ended or shortened it has come back.
+        let is_untouched = |own: GrantId| {
+            let term = self.grants.term(index);
+            let cut = self.holds().limits.cut(own, term, 0);
+            !self.is_used(own) && (cut.not_after, cut.explicit_until) == (term.not_after, term.explicit_until)
+        };
+        edges.is_dead(grant)
+            && edges.is_open(index)
+            && ends.iter().all(|end| !self.devices[*end].restriction.is_revoked())
+            && !Outlook::PRESENT.holds(self, index, now)
+            && self.grant_ids(ends[0], ends[1]).take(1).all(is_untouched)
+    }
+
     fn invite(&mut self, id: DeviceId, new: &NewDevice, issue: Issue, invite_expiry: Time) {
         if let Some(known) = self.devices.by_name(&new.name) {
             // Only in released logs: a leader now gives a known device's row no zone.

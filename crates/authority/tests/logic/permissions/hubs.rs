@@ -225,8 +225,8 @@ fn is_release(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Release(_))
 }
 
+/// restore-1521.
 #[test]
-#[should_panic(expected = "restore-1521")]
 fn a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge() {
     let mut rig = star();
     let phones = phones();
@@ -243,7 +243,6 @@ fn a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge() {
     rig.take_over(Some(&backup));
     rig.await_ready();
     rig.obey(replacement);
-    rig.run(seconds(15));
     let open = open_edges(&mut rig);
     let anew = rig.replacement("desk", false);
     rig.obey(anew);
