@@ -297,7 +297,9 @@ impl Edge {
         if !self.is_closed() && ruled.is_none_or(|until_day| until_day <= today) {
             self.is_withdrawn = true;
         } else if !self.is_withdrawn {
-            self.was_explicit |= std::mem::take(&mut self.explicit_day) > self.held_on;
+            // An open edge has lost its term before any hold, even one that the same command brings.
+            let explicit_day = std::mem::take(&mut self.explicit_day);
+            self.was_explicit |= self.held_since.is_some() && explicit_day > self.held_on;
         }
     }
 
