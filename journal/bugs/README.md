@@ -463,6 +463,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-1120 | closed | [a release calls a time that the authority has just shown the future](permit-1120-a-shown-time-is-called-the-future.md) | `a_release_may_name_a_time_that_the_authority_has_just_shown` |
 | permit-1360 | closed | [a long command is taken for unserved, and stops all deliveries](permit-1360-a-long-command-stops-all-deliveries.md) |  |
 | permit-1520 | closed | [the hold for a hub's leaving ended before its edges were closed](permit-1520-a-hubs-hold-ends-before-its-last-part.md) | `a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for` |
+| permit-1541 | closed | [the model frees a leaver's mail on an edge that was closed before he left](permit-1541-model-frees-mail-on-a-closed-edge.md) | `a_later_leaving_frees_nothing_on_an_edge_that_a_revocation_by_issuer_has_closed` |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |
@@ -795,6 +796,7 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-1500 | **open** | [a default lead keeps in a leaver whom the directory parks in a new unit (open)](roster-1500-default-lead-keeps-a-parked-leaver-in.md) | `a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_movers_are_held` |
 | roster-1501 | closed | [an operator's revocation after the sync's did not stop a new phone](roster-1501-revoking-a-revoked-leaver-changes-nothing.md) | `a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_sync` |
 | roster-1502 | closed | [a default lead that was out of use still counted as one](roster-1502-revoked-default-lead.md) | `a_default_lead_that_cannot_send_waives_no_guard_and_is_named` |
+| roster-1540 | closed | [a sync leaves a joiner in the mission that another request has just given her](roster-1540-joiner-that-another-request-has-added.md) | `a_sync_moves_a_joiner_whom_another_request_has_added_since_its_rows_were_read`, `a_sync_moves_no_joined_phone_that_its_rows_were_not_checked_against`, `a_sync_that_overtakes_another_still_decides_the_missions_of_that_ones_joiners` |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-2 | closed | [A sender heard *expired* of a bundle that was read](truth-2-skips-believed.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-3 | closed | [`cancel` blocked nothing](truth-3-cancel-blocked-nothing.md) | [test_truth](../../regressions/tests/test_truth.py) |

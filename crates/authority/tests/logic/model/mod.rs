@@ -281,3 +281,15 @@ fn a_release_may_name_a_time_that_the_authority_has_just_shown() {
 fn a_returned_leads_mail_fares_as_the_model_says() {
     play(Dice::new(304_099), 304_099, &mut String::new());
 }
+
+/// roster-1540
+#[test]
+fn a_sync_that_overtakes_another_still_decides_the_missions_of_that_ones_joiners() {
+    play_on(Network::new(7085, true, true), Dice::eventful(7085), &mut String::new());
+}
+
+/// permit-1541
+#[test]
+fn a_later_leaving_frees_nothing_on_an_edge_that_a_revocation_by_issuer_has_closed() {
+    play(Dice::eventful(7283), 7283, &mut String::new());
+}

@@ -191,3 +191,41 @@ fn a_row_that_a_joining_has_overtaken_is_not_called_renewed() {
         assert_eq!((added.renewed, added.skipped_count), expected);
     }
 }
+
+/// Its rows are read before `dee` is added to `ridge`, and list her in `harbour`.
+fn sync_that_is_read_early(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) -> Result<Response, Error> {
+    let rows = ["hq", "ana", "ben"].map(|name| (name, "ridge", false));
+    let Request::SyncRoster(mut sync) = roster(&[&rows[..], &[("dee", "harbour", false)]].concat()) else {
+        unreachable!()
+    };
+    let link = rig.send(rig.operator, Request::RosterRows(std::mem::take(&mut sync.rows)));
+    rig.run(seconds(1));
+    meanwhile(rig);
+    Request::SyncRoster(sync).into_frames().into_iter().for_each(|frame| rig.deliver(link, frame));
+    let Some(Step::Finished(answer)) = rig.answer(link, seconds(30)) else { panic!("no answer") };
+    rig.run(seconds(2));
+    answer
+}
+
+/// roster-1540
+#[test]
+fn a_sync_moves_a_joiner_whom_another_request_has_added_since_its_rows_were_read() {
+    let mut rig = ridge();
+    rig.set(rule("ridge", Talk::All));
+    let answer = sync_that_is_read_early(&mut rig, |rig| _ = rig.add_devices("ridge", &["dee"]));
+    assert!(!rig.is_open("hq", "dee"));
+    let Ok(Response::DevicesAdded(added)) = answer else { panic!("{answer:?}") };
+    assert_eq!((added.added, added.members.left, added.members.joined), (0, 1, 1));
+}
+
+/// roster-1540
+#[test]
+fn a_sync_moves_no_joined_phone_that_its_rows_were_not_checked_against() {
+    let mut rig = ridge();
+    let answer = sync_that_is_read_early(&mut rig, |rig| {
+        let added = ask!(rig, Request::AddDevices(device_rows("ridge", &["dee"])) => DevicesAdded);
+        let key = rig.new_key();
+        _ = rig.join(crate::requests::enrolment(&added.invites[0].invite, key));
+    });
+    assert!(answer.is_err_and(|it| it.kind == ErrorKind::Refused && it.message.contains("repeat")));
+}

@@ -141,6 +141,34 @@ impl RosterRows {
         members::check_memberships(&name, listed.missions.len())
     }
 
+    /// Rows may be read before the sync has its turn. If another request has added one of its joiners since, that is
+    /// a known device like any other, and leaves the missions that the rows do not give it.
+    fn recognize(&mut self, state: &State, scope: &Scope, index: DeviceIndex) -> Result<(), Error> {
+        let (directory, device) = (&state.directory, &state.directory.devices()[index]);
+        if !device.holds_name || self.known.contains_key(&device.line) {
+            return Ok(());
+        }
+        let Some(listed) = self.joiners.remove(&*name_key(&device.name)) else { return Ok(()) };
+        let is_new = |name| {
+            directory.missions().by_name(name).is_none_or(|it| directory.part(index, it) == Part::Outsider)
+        };
+        let moves = listed.missions.iter().any(|(mission, _)| is_new(mission))
+            || !(listed.zone.is_empty() || listed.zone == device.zone);
+        // Nothing has checked that the rows mean this phone's person, or that the key may move it.
+        let needs_check = scope.is_limited()
+            || device.keys.is_some()
+            || state.people.of(&device.name).is_some()
+            || directory.leavings().is_in_no_mission(index);
+        if moves && needs_check {
+            return Err(check::refused(format!(
+                "another request has just added {:?}, in another mission or zone; repeat this one",
+                device.name
+            )));
+        }
+        self.known.insert(device.line, listed);
+        Ok(())
+    }
+
     /// `ridge-12` that is cut to `ridge-1` would put a phone into the wrong mission.
     fn check_last_cell(&self, state: &State) -> Result<(), Error> {
         let (directory, Some(RosterRow { device: last, .. })) = (&state.directory, &self.last) else {
@@ -198,8 +226,7 @@ impl Comparison {
     fn compare(&mut self, state: &State, scope: &Scope, index: DeviceIndex) -> Result<(), Error> {
         let (directory, device) = (&state.directory, &state.directory.devices()[index]);
         let listed = self.rows.known.get(&device.line);
-        let is_joiner = || self.rows.joiners.contains_key(&*name_key(&device.name));
-        if !device.holds_name || (listed.is_none() && (!scope.shares(index) || is_joiner())) {
+        if !device.holds_name || (listed.is_none() && !scope.shares(index)) {
             return Ok(());
         }
         let is_server = state.is_server(index) && !self.rows.said_to_have_left.contains(&index);
@@ -391,6 +418,7 @@ fn compare_all(mut comparison: Comparison, mut sync: SyncRoster) -> Outcome {
             return review(call, std::mem::take(&mut comparison), std::mem::take(&mut sync));
         }
         for device in devices {
+            comparison.rows.recognize(state, &scope, device)?;
             comparison.compare(state, &scope, device)?;
             comparison.look_at_phone(
                 call,
@@ -405,6 +433,10 @@ fn compare_all(mut comparison: Comparison, mut sync: SyncRoster) -> Outcome {
 }
 
 fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outcome {
+    let RosterRows { joiners, newcomers, .. } = &mut comparison.rows;
+    if newcomers.devices.len() > joiners.len() {
+        newcomers.devices.retain(|it| joiners.contains_key(&*name_key(&it.name)));
+    }
     let regroupings = std::mem::take(&mut comparison.regroupings);
     let joining = comparison.rows.joiners.values().flat_map(|joiner| &joiner.missions);
     let joining = joining.map(|(mission, wanted)| (mission, Part::Outsider, wanted.part(Part::Outsider)));
