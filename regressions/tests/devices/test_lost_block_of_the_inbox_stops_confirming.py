@@ -55,6 +55,10 @@ def test_the_inbox_is_confirmed_past_a_lost_block(net, control, failover):
     ana.set_failover(failover)
     need(ana.sync(seconds(30)).is_done(), "the orders did not come")
     ana.close()
+    # Mail that has come at once may still lie in one batch. The next process to write puts it into blocks.
+    with contextlib.closing(load(net, "ana")) as ana:
+        ana.set_wake_token("token")
+        ana.set_wake_token(None)
     if not control:
         lose_a_block_of_the_inbox(net.home("ana"))
     send_all(hq, [(["ana"], orders[-1])])
