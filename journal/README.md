@@ -107,6 +107,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The web console](console.md)
 - [The admin API, the audit's feed and encrypted backups](admin-api.md)
 - [A roster's meaning is declared](declared-rosters.md)
+- [A roster's sync that needs nobody](unattended-sync.md)
 - [Doubt holds mail](doubt-holds-mail.md)
 - [One order reaches the whole fleet](whole-fleet.md)
 - [One kind of membership](filled-missions.md)

@@ -47,3 +47,8 @@ Seeds 5710016188, 5730002083 and 5730002855 broke P5. A standby repeated an orde
 ## Later seeds
 
 Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-bring-back-dropped-headers.md), and one is [check-822](check-822-drill-ignores-large-files.md). Seed 10385 at `7804ef29` broke P5, with a sender that was rolled back between several backups. It looks like truth-650, and was not traced.
+
+## Seeds of 0.7.0 that are not traced to their end
+
+- Of 993 seeds with replaced values at about `e721bba5c`, 320001777 failed: a throttled relay's turn of 500 ms tripped its own timer. It failed at `62b26b7d` too. It passes at `ecbb149de`, where nothing was done about it.
+- In the generated month of rosters (`model::month`), 8 of 500 fresh seeds, such as 915592 and 7152085, stop at the guard against ending over a tenth of the edges. Whether the generator or the guard is wrong for an organization of 100 was not traced.
