@@ -122,7 +122,7 @@ While any of its copies rests, a relay writes no milestone. If it reboots then, 
 
 ## Heirs in the incident
 
-On 15 machines with a quarter of the target, the incident's slowest 1% had two causes at heirs. None of the three changes below has been run there.
+On 15 machines with a quarter of the target, the incident's slowest 1% had two causes at heirs. With the three changes below, [one later run there had neither, and another had the second again](where-the-time-goes.md#the-quarter-again), at an heir whose host took half its cores.
 
 | what happened | change |
 | --- | --- |

@@ -24,6 +24,8 @@ A rehearsal at a hundredth of the size, on 15 small machines, tried the scripts 
 
 ## The answer
 
+This is the answer for `62b26b7d`. [Two later runs](#the-quarter-again) came after the changes that it led to.
+
 **The muster meets its targets. The incident does not, and its tail is now at the heirs,** the relays that have just taken over a dead one's partitions.
 
 | the incident's slowest 1% | phones | longest, s |
@@ -198,6 +200,88 @@ A rehearsal at a hundredth of the size, on 15 small machines, tried the scripts 
 | `relay:west:2` | 1.12 | 23%; 0.69; 1.20 | 33%; 0.60; 1.02 | 8%; 0.00; 0.00 |
 | `relay:west:3` | 1.06 | 0%; 0.37; 0.67 | 0%; 0.38; 0.66 | 1%; 0.00; 0.00 |
 | `relay:west:4` | 0.64 | 1%; 0.00; 0.00 | 15%; 0.51; 0.89 | 9%; 0.00; 0.00 |
+
+## The quarter again
+
+The first quarter led to changes in [how heirs are filled](proofs-in-place-of-waits.md#heirs-in-the-incident), where long mailboxes go, and how soon a phone asks the way. **Did they mend what it found, and what is the tail now?**
+`0012d5bd` played the same steps twice on one new set of 27 machines: first with a new seed, and then with the first quarter's. The relays' processors differed by a factor of 2.0. Nothing was profiled.
+In each run, all 54 parts of the history passed the fleet's checker. The second checker was not run. Both runs together took about 74 core-hours.
+
+| p99 (longest), s | `62b26b7d`, seed 81025 | `0012d5bd`, seed 81536 | `0012d5bd`, seed 81025 | target |
+| --- | --- | --- | --- | --- |
+| **The incident: reconnect** | 3.52 (25.7) | **1.36 (5.3)** | **5.08 (39.3)** | 1 (5) |
+| The same, median | 0.36 | 0.17 | 0.23 | |
+| Accept | 0.71 (5.4) | 0.47 (2.2) | 0.88 (7.4) | 1 |
+| Live delivery | 1.91 (33.5) | 0.79 (11.1) | 4.86 (30.0) | 2 |
+| The muster: reconnect | 0.74 (3.6) | 1.0004 (9.8) | 0.73 (3.5) | 1 |
+| Accept | 0.24 (0.84) | 0.30 (0.84) | 0.19 (0.49) | 1 |
+| The redial: reconnect | 0.45 (0.92) | 0.44 (2.2) | 0.44 (2.4) | 1 |
+| Accept | 2.28 (6.2) | 2.25 (5.6) | 2.06 (6.9) | 1.5 |
+| Live delivery | 3.48 (14.2) | 3.97 (12.6) | 4.30 (12.6) | |
+| The revocation commits, s | 12.2 | 11.6 | 10.8 | 12 |
+| Repair after the incident, s | 86 | 90 | 67 | |
+| Stolen in the incident: the relays' mean; from the heir `west:0` | 10%; 18% | 4%; 9% | 9%; 56% | |
+| Delays as `not_whole` in the incident | 3,027 | 11 | 5,624 | |
+| Dismissals as `busy`: muster; redial; finale | 7,008; 32,965; 25,509 | 22,350; 3,905; 127 | 20,251; 5,911; 6 | |
+
+**The incident misses its target in both runs, and the heir's tail is not mended.** It was gone while the heir had its cores. It came back, worse than before, when the heir's host took over half of them.
+
+### The incident's slowest 1%
+
+With seed 81025, all 250 took over 5 s, and 242 had `west:0` as a custodian.
+
+| seed 81025 | phones |
+| --- | --- |
+| They were told `not_whole`. 166 of them had `north:0`, `south:1` and `west:0` | 182 |
+| Others. 60 had `west:0`, and 46 ended in seconds 26 to 34, just after `north:0` restarted | 68 |
+
+- **A starved heir is never filled, and keeps its partitions.** `west:0` lost 56% of its cores to its host. From second 9 on it repaired 600 to 4,500 bundles a second, and had 208 partitions that were not whole until second 55, and 203 at second 75.
+  That is the cost of running one merge at a time while phones wait, or of the starved thread itself. This run cannot separate the two.
+- **The relay on the old disk did not refill in time.** `north:0` restarted at second 21, and answered from about 25. When `south:1` hung at second 30, it still had 400 partitions that were not whole, and 104 at second 40. With the new seed it had 91 at second 29 and 8 at 34.
+  So, as in the first quarter, the hung relay had the only whole copies, and 174 of the 182 ended after second 54, when it had started again. Refilling the most exposed partitions first was not enough. Why is not traced.
+- **Phones go round in circles.** In the traces that we read, `west:0` sends a phone on as `busy` again and again, though its other custodians are hung or not whole. Other phones left a healthy southern relay after a second without mail, and came back to `west:0`. That may be because the southern relay was waiting for the heir, which is not traced.
+
+With the new seed, `west:0` was whole by second 40 and `west:1` by 29. The serving thread of `west:0` used at most 0.7 of a core, and none of the 250 was told `not_whole`. They took over 1.36 s.
+
+| seed 81536 | phones | longest, s |
+| --- | --- | --- |
+| Western phones that the north served while `south:1` hung | 125 | 3.0 |
+| They came in seconds 50 to 62, as the faults ended | 75 | 2.7 |
+| They had to ask the way while `south:1` hung, and took over 2 s | 12 | 5.3 |
+| They came in the first rush | 4 | 1.8 |
+| Others | 34 | 2.6 |
+
+
+- **A phone whose only serving custodian is far away pays about a dozen round trips.** In seconds 30 to 50 `south:1` hangs, and two western relays are stale. A western phone with such a pair must use the north, 120 ms away. No northern relay that we looked at was full: the serving threads of `north:0` and `north:3` used 0.45 to 0.58 of a core.
+  The median such phone in the tail waited 0.48 s for its handshake and 0.92 s for 550 bundles.
+  The hung relay's kernel still accepts a connect, and is the nearer. So by `Search::next_hello_at` it gets the first hello, and the north's hello waits until that one is late. That would explain the 0.35 s by which the handshake exceeds a round trip.
+  The mail's seven round trips are not explained. Western phones in the tail whose handshake with the north was quick took as long, 0.86 s for 770 bundles. Either the phone's credit, which begins at 28 KiB, or TCP's own window grows too slowly. The traces cannot tell which.
+- **A phone that knows only former custodians still waits for seconds.** In the longest traces its western custodian was stale, its southern one hung, and `north:0` had given the mailbox up. It waited about 3 s for that relay's redirect, and then had its mail in a second.
+  `north:0` took 105 handshakes of strangers a second throughout, which is its limit. So these phones most likely still queue behind the thieves.
+- **Lines form as the faults end.** In seconds 50 to 62 the cut heals and two southern relays start. At about second 55, `west:0`, `north:0` and `north:3` had 84 to 247 drains waiting. 59 of these 75 phones were sent on as `busy`, and their mail then took a second. Why the lines form is not traced.
+
+### The other phases
+
+- **The redial is not mended.** Each run had about 5,000 accepts of over a second, all due in the first 14 s, and nearly all ended in the south. With the new seed, `south:4` went from 5,300 phones to 12,000, while `north:1` stayed near 6,200. The longest reconnect has grown from 0.9 s to over 2, which is not traced.
+- **Phones with no mail are hardly sent on any more,** as the finale shows. But the muster has three times as many dismissals as before.
+- **The muster missed by under a millisecond with the new seed.** 420 of its slowest 725 phones were on one driver, whose host took 30% of its cores. The longest had 20,808 bundles at `south:4`, whose host took 42%, and was never sent on.
+- With seed 81025, the driver counted 271,300 accepts and 271,299 deliveries in the redial, where the other runs' counts were equal. The checker found no broken promise. A separate search of the history found a delivery for every bundle that was accepted from the first second of the redial on. The difference in the counts is not explained.
+
+### Next leads
+
+1. Play the incident on one machine with the heir held to under half of its CPU. Then move a starved heir's unfilled partitions to another relay, and find why the restarted relay refills the exposed ones so late.
+2. Do not send a phone on as `busy` when no other custodian can serve it.
+3. Count the round trips of one drain of 550 bundles at 120 ms, with no load. One machine can do that. Every round trip saved there comes off most of the better run's tail.
+4. Greet a second custodian sooner when another has just said that it is stale.
+5. Let a former custodian answer a known phone's call with a redirect, outside the strangers' line.
+6. Spread a dead zone's phones over both other zones.
+
+### What these runs cannot say
+
+- The two runs differ in their seed and in what the hosts took, so they do not prove that the host made the difference. In the worse incident, three drivers also lost 24 to 39% of their cores. The drivers' lag had a p99 of 63 ms.
+- `62b26b7d` did not play on these machines, and many changes lie between the builds. So no figure here is the gain or the cost of one change.
+- A trace keeps only a reconnect's first steps, so most of the longest waits are not broken down.
+- The first history was checked on the drivers while the second run's nodes started. That check ended before any phone enrolled.
 
 ## Slow machines on one, after the workers and the choice of a custodian
 

@@ -4,4 +4,5 @@
 
 **Cause.** An heir repairs and serves on one thread. In the first rush its phones waited up to 6 s behind the repair. Then the drains starved the repair, so that some mailboxes still had only one whole copy when the relay with that copy hung.
 
-**Open.** `de9ca64b` has since changed how heirs are filled, and `c48819db` where long mailboxes go. Neither has played on separate machines.
+**Open.** `de9ca64b` has since changed how heirs are filled, and `c48819db` where long mailboxes go. With both, `0012d5bd` [played twice more](../where-the-time-goes.md#the-quarter-again).
+With a new seed the heirs were filled in time, and the p99 was 1.4 s. With the first seed, an heir's host took 56% of its cores. It filled next to nothing, the p99 was 5.1 s, and the longest took 39 s.

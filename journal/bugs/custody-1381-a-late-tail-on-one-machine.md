@@ -9,4 +9,6 @@ In the worst run, relays refused 33,011 sends as `busy`. In the next worst, one 
 
 **Cause,** not traced. Our guess is the one disk that all nodes and the history share. With its data in memory, `ba24d4f7` had no such tail in one run of the same seed: a p99 of 0.54 s, and 1.0 s at most. But the build and the machine differed too, so that does not prove it.
 
+[On separate machines](../where-the-time-goes.md#the-quarter-again), each with its own disk, `0012d5bd` also had lines at its relays in seconds 50 to 62, as the faults ended. In the better of two runs, those seconds had 75 of the slowest 250 phones, and the longest of them took 2.7 s. We do not know whether the cause is the same.
+
 **Open.** No fix has been tried.
