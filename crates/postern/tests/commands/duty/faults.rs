@@ -209,6 +209,7 @@ fn only_what_the_standby_has_is_confirmed_and_a_takeover_repeats_nothing() {
     let [kept, wrong] = ["kept", "wrong"].map(|text| dana.order(json!({"missions": ["ridge"]}), text));
     dana.awaits_states(wrong, &[("ana", "accepted"), ("ben", "accepted"), ("cy", "accepted")]);
     mail(&post, "ana", 2);
+    dana.awaits_states(kept, &[("ana", "delivered")]);
     post.net.json("desk officer remove Gone --dir desk");
     post.net.send("ana", "hq", "two");
     eventually("the report is signed for", || unsigned(&post, "ana") == 0);
@@ -218,6 +219,7 @@ fn only_what_the_standby_has_is_confirmed_and_a_takeover_repeats_nothing() {
     dana.awaits("/v1/news", "/sos/count", json!(1));
     post.kill_desk();
     post.start_gateway("spare");
+    mail(&post, "cy", 2);
     post.start_desk("--dir copy --alone");
     assert!(!gone.log_in());
     let sos = dana.awaits("/v1/news", "/sos/count", json!(1))["sos"]["open"][0].take();
@@ -225,6 +227,11 @@ fn only_what_the_standby_has_is_confirmed_and_a_takeover_repeats_nothing() {
     dana.awaits(&format!("/v1/orders/{wrong}"), "/entry/is_being_stopped", json!(false));
     assert_eq!(mail(&post, "ben", 1)[0]["message"]["text"], "kept");
     dana.awaits_states(kept, &[("ana", "delivered"), ("ben", "delivered")]);
+    // No desk has heard that Cy has it. The standby learns that when she next connects, and she gets nothing twice.
+    eventually("the desk knows that Cy has it", || {
+        mail(&post, "cy", 0);
+        dana.get(&format!("/v1/orders/{kept}?search=cy"))["people"][0]["state"] == "delivered"
+    });
     dana.post(&format!("/v1/entries/{}/acknowledge", sos["number"]), json!({}));
     assert_eq!(mail(&post, "ana", 1)[0]["message"]["taken_up"], true);
     let mut reports = dana.entries("only=reports&person=ana");
