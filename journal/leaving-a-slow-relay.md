@@ -45,6 +45,16 @@ So the first three changes were not timed apart, nor the window from the lanes.
 **What remains is the peers' capacity.** A healthy serving thread used 0.26 of its 0.3, and could take about 1.4 times its own load. A slow relay's nearest two peers get a quarter more in the benchmark, and half more where they share all its mail.
 That is so with up to 256 missions, which all fall into the first lane. For the rows with all lanes, we built a placement that takes the lane from the sum of a partition's digits in base 4. It is not kept, since the benchmark has 1,200 missions.
 
+## At full size
+
+`bench/muster slow`, on 32 cores, with the data in memory. Every history passed. The changes were not timed apart at this size.
+
+| build | seed | reconnect p99, s | longest | in turn with it, 0.6.0's p99 |
+| --- | --- | --- | --- | --- |
+| Before these changes, with the wider placement | 7301 | 9.6, 11.4, 16.8 | Up to 40 | 206, 90, 89 |
+| `ba24d4f7` | 81301 | 0.59, 0.59 | 4.4, 5.3 | Not run |
+| `0012d5bd`, on a noisy host but for the last run | 91526 | 0.82, 0.71, 0.66 | 7.3, 6.7, 4.6 | 150, 105, 135 |
+
 ## Wrong guesses
 
 - **That phones took the slow relay for a slow link, and set a credit.** About one link in a hundred had a limit at its verdict while the muster ran, so the phone's rule is unchanged.

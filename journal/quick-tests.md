@@ -8,7 +8,7 @@ CI took 32 minutes on 32 cores, and had failed because scenes shared a network: 
 took that for a change of the phone's network. A run of one scene first linted and type-checked everything, and then each worker imported all 355 files.
 The Rust clusters lost their leases beside any other stage, so the stages took turns. `./test` ran over 2,400 tests, for 26 minutes on two cores.
 
-All figures here are from 32 cores that other builds shared, at loads of 60 to 150. **No whole run of the new CI has been timed.** `target/ci/times` has each run's stages.
+All figures here are from 32 cores that other builds shared, at loads of 60 to 150. `target/ci/times` has each run's stages.
 
 ## A process for each scene
 
@@ -56,6 +56,8 @@ One run took 73 minutes, on a host where the builds took ten. Seventeen tests fa
 | Nine searches of the logic, at 30 minutes each | They took only spare time, and there was none | They have the normal priority, and run while the Rust clusters mostly wait |
 | `killed_applications`, and the scene of truth-102 | Each syncs tens of thousands of times, one after the other. The first takes 44 s on an idle disk. Beside the scenes, a sync has taken 65 ms. With 30 ms added to each sync, the scene ran into its limit of 20 minutes. That this ended them in CI is inferred, since the run's log was cut | The scenes wait for the Rust clusters. Both tests may take about twice as long before the runner calls them hung; their work and checks are the same |
 | The fence's tests of expiry | The set-up had to fit into 15 s. With 65 ms added to each sync it takes 55 | The orders' validity grows with the time that the phones took to join. With that delay they pass, in 6 minutes |
+
+In that order, and with everything built, a run took 26 minutes on 32 cores: 9 for the Rust clusters, and then 16 for the scenes.
 
 ## The quick tests
 
