@@ -52,3 +52,4 @@ Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-br
 
 - Of 993 seeds with replaced values at about `e721bba5c`, 320001777 failed: a throttled relay's turn of 500 ms tripped its own timer. It failed at `62b26b7d` too. It passes at `ecbb149de`, where nothing was done about it.
 - In the generated month of rosters (`model::month`), 8 of 500 fresh seeds, such as 915592 and 7152085, stop at the guard against ending over a tenth of the edges. Whether the generator or the guard is wrong for an organization of 100 was not traced.
+- Of 8,000 fresh seeds at `ecbb149de`, two failed, and neither is traced. In 351003868, an order that was never accepted was skipped though nobody had left. In 351004710, a `mission join` never ended. Both pass at `62b26b7d`, where a seed may take another course, so it is not known whether they are new.
