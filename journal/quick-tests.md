@@ -59,6 +59,8 @@ One run took 73 minutes, on a host where the builds took ten. Seventeen tests fa
 
 In that order, and with everything built, a run took 26 minutes on 32 cores: 9 for the Rust clusters, and then 16 for the scenes.
 
+A later run passed every test, and failed because `cargo deny` died of SIGBUS in its fifth second. Version 0.22.3 maps cargo's index files with `FileLock::unlocked()`, and five other cargos were starting beside it. That one of them rewrote such a file is inferred from the source, and was not reproduced. The check takes 4 s, so it now runs last, when no other cargo does.
+
 ## The quick tests
 
 Of 2,096 tests that start no cluster and are no long search, 200 took over a second of CPU, and nearly nine tenths of all of it. They lie in a dozen modules, which the profile `quick` leaves out, along with tests that wait out a deadline.
