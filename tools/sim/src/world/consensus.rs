@@ -243,7 +243,7 @@ impl World {
         }
         consensus.log.extend(consensus.replicating.drain(..).take(kept).map(|(_, command)| (term, command)));
         (consensus.leader, consensus.election_at) = (Some(winner), None);
-        consensus.members[winner] = Member { leads: Some(term), follows: None, ..consensus.members[winner] };
+        consensus.members[winner] = Member { leads: None, follows: None, ..consensus.members[winner] };
         tracing::info!("ELECT {} for term {term}", self.name(winner));
         trace::count("election");
         let now = self.hosts[winner].clock.monotonic(self.now());
@@ -257,6 +257,7 @@ impl World {
         }
         self.read_wall_clock(winner, winner);
         self.fetch_kept_requests(winner);
+        self.consensus.members[winner].leads = Some(term);
         self.authority(winner).into_iter().for_each(|logic| logic.leading(now, term));
         self.wake(winner);
     }
@@ -303,7 +304,8 @@ impl World {
         self.catch_up(host, self.consensus.log.len());
     }
 
-    /// Applies the log up to that length, from a snapshot if one spares many entries.
+    /// Applies the log up to that length, from a snapshot if one spares many entries. Raft installs none on a leader,
+    /// whose reign that would end.
     fn catch_up(&mut self, host: HostId, length: usize) {
         let (now, mut applied) =
             (self.hosts[host].clock.monotonic(self.now()), self.consensus.members[host].applied);
@@ -312,7 +314,8 @@ impl World {
         if applied >= length {
             return;
         }
-        let helps = |covered: usize| applied + 4 < covered && covered <= length;
+        let leads = self.consensus.members[host].leads.is_some();
+        let helps = |covered: usize| !leads && applied + 4 < covered && covered <= length;
         if let Some((covered, bytes)) = self.consensus.snapshots.iter().rfind(|(covered, _)| helps(*covered))
         {
             trace::count("authority restored from a snapshot");
