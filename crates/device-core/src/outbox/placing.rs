@@ -7,7 +7,7 @@ use postern_wire::{GrantId, Header, MissionTag, Time};
 
 use super::bundles::{envelop, sent_bundle};
 use super::copies::{self, change, settle};
-use super::fate::{give_up, has_noted_passing, last_word, was_given_up};
+use super::fate::{give_up, has_noted_passing, has_offered_mark_if_passed, last_word, was_given_up};
 use super::latest::Proof;
 use super::lines::{Pass, WHOLE};
 use super::queue::{
@@ -250,7 +250,10 @@ fn step(s: &mut Sender, row: &InLine, ahead: Option<&[CopyId]>, proof: Option<Pr
             return latest::end(s, &sent, id, &waiting, proof).map(|()| Step::Ended);
         }
         Decision::GiveUp(_) if !is_queued => return settle(s, id, |state| state).map(|()| Step::Ended),
-        Decision::GiveUp(word) if let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? => {
+        Decision::GiveUp(word)
+            if has_offered_mark_if_passed(s, &sent, id, &copy)
+                && let Some(word) = last_word(s, &sent, id, &copy.name, &waiting, word)? =>
+        {
             let has_returned = match s.live_grant_to(&copy.name) {
                 Some(grant) if copy.is_overtaken && word == State::NotMember => {
                     !has_left(s.tx, grant, sent.mission)?

@@ -490,6 +490,24 @@ fn no_backup_sends_an_order_behind_what_has_passed_it() {
     }
 }
 
+/// phone-1600. The custodians' block alone would turn the backup's copy into a notice that calls Carol no member.
+#[test]
+fn no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block() {
+    let ((mut authority, mut alice, _, mut carol, to_carol), mut marks) = (with_outsider(), Marks::default());
+    let sent = order(&mut alice, b"order");
+    let backup = alice.store.snapshot();
+    alice.send_for(&["carol"], b"correction", HOUR);
+    let mut parcels = marks.post(&mut alice, &authority, false);
+    authority.name_missions(to_carol, &["ridge"]);
+    parcels.extend(marks.post(&mut alice, &authority, true));
+
+    alice.store = backup;
+    power_on(&mut alice, HOUR / 6, EPOCH + HOUR / 6, 2);
+    parcels.extend(marks.post(&mut alice, &authority, true));
+    assert_eq!(states(&mut alice, sent), ["bob accepted", "carol unknown"]);
+    assert_eq!(what_comes(&mut carol, &authority, alice.time(), parcels), [("correction".to_owned(), false)]);
+}
+
 #[test]
 fn nothing_passes_an_order_whose_mark_is_not_kept() {
     let (mut authority, mut alice, _, to_bob) = members();

@@ -18,7 +18,7 @@ use crate::outbox::bundles::{save, sent_bundle};
 use crate::outbox::copies::{self, change, settle};
 use crate::outbox::placing::has_left;
 use crate::outbox::queue::may_have_been_carried;
-use crate::records::{Basis, CopyId, Joiners, SentBundle, Stage, Subject, TakeBack, Topic};
+use crate::records::{Basis, CopyId, Joiners, SentBundle, SentCopy, Stage, Subject, TakeBack, Topic};
 use crate::transaction::Transaction;
 use crate::{Result, State};
 
@@ -82,6 +82,20 @@ pub(crate) fn has_noted_passing(s: &mut Sender, id: CopyId, grant: GrantId) -> R
         is_left_behind || has_left(s.tx, grant, sent.mission)? || needs_mark(s, &sent, &copy.name);
     Ok(!may_go_elsewhere
         || s.questions.answer_for(Subject::new(Topic::MarkPassed, &sent, id), grant, false) == Some(true))
+}
+
+/// For a copy that is about to be given up. A joiner's copy of an order can have been passed before it was made, and so
+/// have no mark yet. A block alone would turn a backup's copy into a notice that calls her no member.
+pub(crate) fn has_offered_mark_if_passed(
+    s: &mut Sender,
+    sent: &SentBundle,
+    id: CopyId,
+    copy: &SentCopy,
+) -> bool {
+    let may_be_blocked = copy.is_overtaken && sent.mission.is_some() && sent.dates.expires_at > s.passed();
+    s.live_grant_to(&copy.name).filter(|_| may_be_blocked).is_none_or(|grant| {
+        s.questions.answer_for(Subject::new(Topic::MarkPassed, sent, id), grant, false).is_some()
+    })
 }
 
 fn is_search(topic: Topic) -> bool {

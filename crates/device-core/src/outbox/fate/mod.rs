@@ -14,7 +14,7 @@ mod vouching;
 pub(crate) use asker::Asker;
 pub(super) use cancel::adopt_fence;
 pub(crate) use cancel::{cancel, cancellations};
-pub(super) use marks::{give_up, has_noted_passing, was_given_up};
+pub(super) use marks::{give_up, has_noted_passing, has_offered_mark_if_passed, was_given_up};
 pub(crate) use marks::{joiners_mark, set_joiners};
 use postern_wire::Time;
 pub(super) use questions::Questions;
