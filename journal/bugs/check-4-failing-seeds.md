@@ -48,8 +48,17 @@ Seeds 5710016188, 5730002083 and 5730002855 broke P5. A standby repeated an orde
 
 Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-bring-back-dropped-headers.md), and one is [check-822](check-822-drill-ignores-large-files.md). Seed 10385 at `7804ef29` broke P5, with a sender that was rolled back between several backups. It looks like truth-650, and was not traced.
 
-## Seeds of 0.7.0 that are not traced to their end
+## Seeds of 0.7.0
 
-- Of 993 seeds with replaced values at about `e721bba5c`, 320001777 failed: a throttled relay's turn of 500 ms tripped its own timer. It failed at `62b26b7d` too. It passes at `ecbb149de`, where nothing was done about it.
+| seed | how it showed | cause |
+| --- | --- | --- |
+| 351003868 | An order was skipped though nobody had left | [phone-1600](phone-1600-notice-calls-a-joiner-no-member.md) |
+| 351004710, 400002256, 400005196 | An operator's request never ended | The simulator installed a snapshot on the sitting leader, whose reign then ended with no election. Raft never does that |
+| 320001777 | A throttled relay's turn of 500 ms tripped its own timer | The check and the promise were wrong, as below |
+
+**The timer.** The fence acts 500 ms before the timer of an expiry, but only on the relay's tick of 50 ms, and the clocks' drift takes 13 ms more. [The design](../expiry-and-the-timer.md) had always said 450 ms. The promises had rounded that up to 0.5 s, and the simulator let a turn last that long while it forbade the kill. The margin cannot grow, since it, the widest checkpoint and a nonce's wait add up to the 4 s by which a bundle may end early.
+The promise now says 0.4 s, which `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket` holds the relay to. The simulator lets the timer kill a running relay only in a throttled turn that has lasted 420 ms. The seed itself was not replayed. With a throttle of 500 ms in place of the pause in `expiry with bytes queued`, 2 of 150 seeds took that path, and kept every promise.
+
+## Not traced
+
 - In the generated month of rosters (`model::month`), 8 of 500 fresh seeds, such as 915592 and 7152085, stop at the guard against ending over a tenth of the edges. Whether the generator or the guard is wrong for an organization of 100 was not traced.
-- Of 8,000 fresh seeds at `ecbb149de`, two failed, and neither is traced. In 351003868, an order that was never accepted was skipped though nobody had left. In 351004710, a `mission join` never ended. Both pass at `62b26b7d`, where a seed may take another course, so it is not known whether they are new.

@@ -126,3 +126,23 @@ fn a_grants_earlier_end_cuts_a_link_that_holds_its_bundle() {
         assert!(!rig.is_connected(phone), "{phase}");
     }
 }
+
+/// The promises name this stall as the shortest that can cost a restart.
+#[test]
+fn a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket() {
+    for phase_ms in (0..50).step_by(7) {
+        let mut rig = Rig::new();
+        let (sender, phone) = (rig.connect(0, SENDER), rig.connect(0, PHONE));
+        let expires_at = rig.start + rig.now().0 + Duration::from_millis(3_000 + phase_ms);
+        rig.submit(sender, &[envelope(PHONE, place(1), BODY, expires_at)], BODY);
+        rig.set_distance(phone, 1_000);
+        rig.send(phone, collect(1));
+        let time_left = |_| {
+            rig.run(1);
+            rig.members[0].timer.0.get().unwrap() - rig.now()
+        };
+        let least = (0..300).map(time_left).min().unwrap();
+        assert!(!rig.is_connected(phone));
+        assert!((420..500).contains(&least.as_millis()), "{least:?}");
+    }
+}

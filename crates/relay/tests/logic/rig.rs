@@ -1,6 +1,6 @@
 //! The relays, and the links between them. A frame takes one step to arrive.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::rc::Rc;
@@ -90,11 +90,17 @@ impl Network for Links {
     }
 }
 
-struct NoTimer;
+/// Keeps its deadline, and kills nobody.
+#[derive(Clone, Default)]
+pub(crate) struct Timer(pub Rc<Cell<Option<BootTime>>>);
 
-impl DeadMan for NoTimer {
-    fn arm(&mut self, _: BootTime) {}
-    fn disarm(&mut self) {}
+impl DeadMan for Timer {
+    fn arm(&mut self, deadline: BootTime) {
+        self.0.set(Some(deadline));
+    }
+    fn disarm(&mut self) {
+        self.0.set(None);
+    }
 }
 
 /// What is at the far end of a relay's link.
@@ -129,6 +135,7 @@ pub(crate) struct Member {
     pub testimony_parts: Vec<pb::TestimonyPart>,
     pub raises: Vec<pb::Raise>,
     pub checks: Checks,
+    pub timer: Timer,
     ends: BTreeMap<LinkId, End>,
     links: Links,
     waiting: Option<(LinkId, Nonce)>,
@@ -183,11 +190,12 @@ impl Member {
         let unique = steps << 8 | u64::from(relay);
         let (entropy, now) = (Entropy::from_seed(unique), BootTime(STEP * steps as u32));
         let checks = Checks { relay, state: Rc::default() };
+        let timer = Timer::default();
         let relay = Relay::open(
             identity,
             Box::new(disk.clone()),
             store,
-            Box::new(NoTimer),
+            Box::new(timer.clone()),
             Box::new(checks.clone()),
             entropy,
             now,
@@ -198,6 +206,7 @@ impl Member {
         Self {
             relay,
             disk,
+            timer,
             checks,
             hello: None,
             is_cut_from_authority: false,

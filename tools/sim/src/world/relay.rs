@@ -18,6 +18,8 @@ use crate::world::World;
 
 /// The time that the promises leave a killed process to exit.
 const EXIT_TIME_MAX: Micros = 900 * MS;
+/// The fence acts half a second before the timer of an expiry, less one of the relay's ticks and the clocks' drift.
+const STALL_SURVIVED: Micros = 420 * MS;
 
 pub(crate) struct RelayHost {
     pub(crate) logic: Option<Relay>,
@@ -235,7 +237,9 @@ impl World {
         if self.relay(host).watched != Some(deadline) {
             return;
         }
-        if self.is_running(host) && self.now() > self.hosts[host].resumed_at + 100 * MS {
+        if self.hosts[host].throttle.stalled_for(self.now()) >= STALL_SURVIVED {
+            trace::count("dead-man timer fired in one long turn");
+        } else if self.is_running(host) && self.now() > self.hosts[host].resumed_at + 100 * MS {
             return self
                 .fail("timer", format!("{} was running, and its own timer killed it", self.name(host)));
         }

@@ -11,11 +11,13 @@ const EVENTS_A_TURN: Micros = 64;
 pub(crate) struct Throttle {
     /// What each event and each poll costs. Faults overlap, so each adds its own cost, and takes it away again.
     pub(crate) step_cost: Micros,
+    turn_began: Micros,
     busy_until: Micros,
 }
 
 impl Throttle {
     pub(super) fn charge_step(&mut self, turn_began: Micros) {
+        self.turn_began = turn_began;
         self.busy_until = (self.busy_until.max(turn_began) + self.step_cost).min(turn_began + TURN_MAX);
     }
 
@@ -23,6 +25,11 @@ impl Throttle {
     pub(super) fn delay(&self, turn_began: Micros, unread: usize) -> Micros {
         self.put_off(turn_began) - turn_began
             + unread as Micros * self.step_cost.min(TURN_MAX / EVENTS_A_TURN)
+    }
+
+    /// How long the turn that still keeps the process busy has lasted.
+    pub(super) fn stalled_for(&self, now: Micros) -> Micros {
+        if now <= self.busy_until { now - self.turn_began } else { 0 }
     }
 
     /// When a turn that is wanted then can begin.
