@@ -100,9 +100,9 @@ def test_the_last_releases_app_is_updated_while_it_is_offline(deploy, tmp_path, 
     assert_it_has_all_and_sends_what_had_waited(net, ana)
 
 
-def used_app(net):
+def used_app(net, release):
     """The sample has the app's two files in place of the browser's profile."""
-    os.environ["POSTERN_APP"] = str(app_of("0.5.0"))
+    os.environ["POSTERN_APP"] = str(app_of(release))
     _, ana = use_the_app(lambda **_: net)
     ana.lock()
     for name in STORE_FILES:
@@ -111,8 +111,9 @@ def used_app(net):
     shutil.rmtree(ana.profile)
 
 
-def test_a_store_of_the_first_app_opens(left_by):
-    net, _ = left_by("0.5.0", used_app, start=False)
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_a_store_of_an_earlier_app_opens(left_by, release):
+    net, _ = left_by(release, used_app, release, start=False)
     for node in net.nodes.values():
         node.settings.write_text(re.sub(r'"/.*/(wss\.\w+)"', rf'"{net.root}/\1"', node.settings.read_text()))
     net.upgrade_stopped()
