@@ -2,8 +2,8 @@
 upgrade a roster lists her again, in `ridge` only. She is back in the filled mission, gets its orders, and gives them if
 she had led it. No later roster ends that. It is the same if she had come back before the upgrade.
 
-Promise: docs/upgrading.md: a sync "ends places in filled missions that an earlier roster gave and this one lacks, leads
-too".
+Promise: docs/upgrading.md: the first sync is to "end each membership in a self-filling mission that an earlier roster
+gave and this one lacks, also a lead's".
 
 Cause: each leaving that 0.5.0 logged together with the roster's counts as a reservation, as if an operator had named
 her (`take_leaving`, crates/authority/src/state/directory/holds.rs). Her return makes it a reinstatement, and
