@@ -1,6 +1,6 @@
 //! What one consumer has got, to be checked against what the phones have sent.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use postern_fleet::MARKER;
 use postern_history::{Event, Micros};
 use postern_wire::Hash;
+use serde::Serialize;
 
 /// By sender, the digests of its reports in their order.
 pub(crate) type Reports = HashMap<String, Vec<[u8; 16]>>;
@@ -92,20 +93,63 @@ pub(crate) fn now() -> Micros {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 
-/// One thread of the fleet plays each phone, so its lines are in order.
-pub(crate) fn sent(history: &Path) -> Result<Reports> {
-    let mut reports = Reports::new();
-    for entry in fs::read_dir(history)? {
-        for line in BufReader::new(File::open(entry?.path())?).lines() {
-            let line = line?;
-            if line.contains(r#""sent""#)
-                && let Event::Sent { from, digest, .. } = serde_json::from_str::<Event>(&line)?
-            {
-                reports.entry(from).or_default().push(hex::FromHex::from_hex(digest)?);
+/// What the phones have recorded.
+#[derive(Default)]
+pub(crate) struct Outboxes {
+    pub(crate) sent: Reports,
+    /// By sender, the ids of its reports in their order.
+    ids: HashMap<String, Vec<String>>,
+    /// By id, for those that relays have answered.
+    answers: HashMap<String, Fate>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Fate {
+    Unanswered,
+    Refused,
+    Accepted,
+}
+
+impl Outboxes {
+    pub(crate) fn read(history: &Path) -> Result<Self> {
+        let mut outboxes = Self::default();
+        for entry in fs::read_dir(history)? {
+            for line in BufReader::new(File::open(entry?.path())?).lines() {
+                let line = line?;
+                if [r#""sent""#, r#""accepted""#, r#""refused""#].iter().any(|word| line.contains(word)) {
+                    outboxes.note(serde_json::from_str(&line)?)?;
+                }
             }
         }
+        Ok(outboxes)
     }
-    Ok(reports)
+
+    /// One thread of the fleet plays each phone, so its lines are in order.
+    fn note(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Sent { id, from, digest, .. } => {
+                self.sent.entry(from.clone()).or_default().push(hex::FromHex::from_hex(digest)?);
+                self.ids.entry(from).or_default().push(id);
+            }
+            Event::Accepted { id, .. } => _ = self.answers.insert(id, Fate::Accepted),
+            Event::Refused { id, .. } => _ = self.answers.insert(id, Fate::Refused),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The reports that are not among `got`: how many of each sender, by what it has heard of them.
+    pub(crate) fn missing_from(&self, got: &Reports) -> BTreeMap<Fate, BTreeMap<&str, u64>> {
+        let mut missing = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (from, ids) in &self.ids {
+            for id in ids.iter().skip(got.get(from).map_or(0, Vec::len)) {
+                let fate = self.answers.get(id).copied().unwrap_or(Fate::Unanswered);
+                *missing.entry(fate).or_default().entry(&from[..]).or_default() += 1;
+            }
+        }
+        missing
+    }
 }
 
 #[test]

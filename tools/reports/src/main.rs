@@ -11,19 +11,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use postern_fleet::Run;
 use postern_workload::Event;
 use serde_json::{Value, json};
 
+use ledger::Outboxes;
 use phones::{HUB, Phones};
 use server::{Consumer, Interface, Server, Usage};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// With no further report confirmed for this long, the rest count as lost.
+/// With no further report confirmed for this long, the run fails.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A step's rate leaves out its beginning, in which the first reports are still on their way.
 const RAMP_SECONDS: usize = 2;
@@ -91,6 +92,7 @@ struct Bench<'a> {
     phones: Phones,
     server: Server,
     standby: Option<PathBuf>,
+    history: PathBuf,
 }
 
 fn main() -> Result<()> {
@@ -101,11 +103,12 @@ fn main() -> Result<()> {
         return valkey::run(arguments);
     }
     let beside = |name| std::env::current_exe().map(|own| own.with_file_name(name));
-    let (fleet, homes) = (tempfile::tempdir_in(&arguments.fleet_dir)?, tempfile::tempdir_in(&arguments.dir)?);
+    let (mut fleet, mut homes) =
+        (tempfile::tempdir_in(&arguments.fleet_dir)?, tempfile::tempdir_in(&arguments.dir)?);
     let phones = Phones::new(arguments.phones.max(2), arguments.seed);
     let work = phones.roster(&fleet.path().join("work"), arguments.seed, arguments.relays_per_zone)?;
     let mut options = postern_fleet::Options::new(fleet.path().join("out"), beside("postern")?);
-    options.worker_program = Some(beside("postern-fleet")?);
+    (options.worker_program, options.verbose) = (Some(beside("postern-fleet")?), true);
     let mut run = Run::start(&work, options)?;
     let names = (0..arguments.consumers).map(|number| Some(format!("consumer-{number}")));
     let server = Server {
@@ -117,21 +120,13 @@ fn main() -> Result<()> {
         consumers: names.chain((arguments.consumers == 0).then_some(None)).map(Consumer::named).collect(),
         running: None,
     };
-    let mut bench = Bench { arguments, phones, server, standby: None };
+    let mut bench =
+        Bench { arguments, phones, server, standby: None, history: fleet.path().join("out/history") };
     bench.enrol(&run.cluster().admin_file())?;
-    for &interface in &arguments.through {
-        bench.server.interface = interface;
-        bench.take_steps(&mut run)?;
-    }
-    run.play_events([Event::Settle { timeout_s: PATIENCE.as_secs() }])?;
-    let sent = ledger::sent(&fleet.path().join("out/history"))?;
-    ensure!(
-        sent.values().map(Vec::len).sum::<usize>() as u64 == bench.phones.sent,
-        "the history lacks reports"
-    );
-    for consumer in &bench.server.consumers {
-        ensure!(consumer.ledger().reports == sent, "a consumer has got other reports than were sent");
-    }
+    bench.take_all_steps(&mut run).with_context(|| {
+        [&mut fleet, &mut homes].into_iter().for_each(|folder| folder.disable_cleanup(true));
+        format!("the run has failed, so {} and {} are kept", fleet.path().display(), homes.path().display())
+    })?;
     let repeats = Vec::from_iter(bench.server.consumers.iter().map(|it| it.ledger().repeats));
     println!(
         "{}",
@@ -165,6 +160,23 @@ impl Bench<'_> {
         Ok(())
     }
 
+    fn take_all_steps(&mut self, run: &mut Run) -> Result<()> {
+        for &interface in &self.arguments.through {
+            self.server.interface = interface;
+            self.take_steps(run)?;
+        }
+        run.play_events([Event::Settle { timeout_s: PATIENCE.as_secs() }])?;
+        let sent = Outboxes::read(&self.history)?.sent;
+        ensure!(
+            sent.values().map(Vec::len).sum::<usize>() as u64 == self.phones.sent,
+            "the history lacks reports"
+        );
+        for consumer in &self.server.consumers {
+            ensure!(consumer.ledger().reports == sent, "a consumer has got other reports than were sent");
+        }
+        Ok(())
+    }
+
     fn take_steps(&mut self, run: &mut Run) -> Result<()> {
         if !self.arguments.rates.is_empty() {
             self.server.start()?;
@@ -180,7 +192,7 @@ impl Bench<'_> {
             let began = Instant::now();
             self.server.start()?;
             self.measure("backlog", Usage::default(), self.arguments.backlog, |bench| {
-                bench.await_all()?;
+                bench.require_all(run)?;
                 Ok(json!({"reports": bench.arguments.backlog, "seconds": rounded(began.elapsed().as_secs_f64())}))
             })?;
             self.stop()?;
@@ -210,7 +222,7 @@ impl Bench<'_> {
             });
             let (counts, ended) = (played.and(counts)?, Instant::now());
             hold_back(false);
-            bench.await_all()?;
+            bench.require_all(run)?;
             let each_second = Vec::from_iter(counts.windows(2).map(|pair| pair[1] - pair[0]));
             let steady = &each_second[RAMP_SECONDS.min(each_second.len() - 1)..];
             let [ordinary, urgent] = std::mem::take(&mut consumers[0].ledger().waits).map(percentiles_ms);
@@ -252,17 +264,50 @@ impl Bench<'_> {
         reading.map(|it| it.ledger().confirmed).min().unwrap_or(0)
     }
 
-    fn await_all(&mut self) -> Result<()> {
+    /// Before it fails, it finds out whether relays have accepted the missing reports, and whether those still come.
+    fn require_all(&mut self, run: &mut Run) -> Result<()> {
+        if self.await_all()? {
+            return Ok(());
+        }
+        let missing = self.phones.sent - self.confirmed();
+        self.print_missing(run, "after the wait")?;
+        ensure!(!self.await_all()?, "{missing} reports came late");
+        self.server.kill()?;
+        self.server.start()?;
+        ensure!(!self.await_all()?, "{missing} reports came only once the server had restarted");
+        self.print_missing(run, "after a restart")?;
+        bail!(
+            "{} reports have not come. Any that were accepted are lost",
+            self.phones.sent - self.confirmed()
+        )
+    }
+
+    fn print_missing(&self, run: &mut Run, when: &str) -> Result<()> {
+        // This writes the history out, and says what the phones with unanswered reports wait for.
+        run.play_events([Event::Settle { timeout_s: 1 }])?;
+        let outboxes = Outboxes::read(&self.history)?;
+        let unqueued = self.phones.sent - outboxes.sent.values().map(Vec::len).sum::<usize>() as u64;
+        for consumer in &self.server.consumers {
+            let missing = outboxes.missing_from(&consumer.ledger().reports);
+            println!(
+                "{}",
+                json!({"when": when, "consumer": consumer.name, "missing": missing, "unqueued": unqueued})
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns false once none has come for too long.
+    fn await_all(&mut self) -> Result<bool> {
         let (mut count, mut grown_at) = (0, Instant::now());
-        while count < self.phones.sent {
+        while count < self.phones.sent && grown_at.elapsed() < PATIENCE {
             sleep(Duration::from_millis(10));
             self.server.check()?;
             if std::mem::replace(&mut count, self.confirmed()) < count {
                 grown_at = Instant::now();
             }
-            ensure!(grown_at.elapsed() < PATIENCE, "{} reports have not come", self.phones.sent - count);
         }
-        Ok(())
+        Ok(count == self.phones.sent)
     }
 
     /// Prints a step's figures, with what the server has used since `before`.
