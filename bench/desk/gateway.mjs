@@ -28,9 +28,11 @@ export async function standIn(contacts) {
       [events, confirmed] = [events.slice(body.number - confirmed), body.number];
       return body;
     }
-    if (path === "/v1/bundles") {
-      bundles.set(`f${hex(bundles.size, 31)}`, body.to ?? members.get(body.mission));
-      return { id: `f${hex(bundles.size - 1, 31)}` };
+    if (path === "/v1/batches/bundles") {
+      return body.bundles.map(({ bundle }) => {
+        bundles.set(`f${hex(bundles.size, 31)}`, bundle.to ?? members.get(bundle.mission));
+        return { id: `f${hex(bundles.size - 1, 31)}` };
+      });
     }
     const names = bundles.get(id);
     if (!rest) return { state: "accepted", states: { accepted: names.length } };

@@ -71,17 +71,9 @@ impl Peer {
         Ok(self.fetch(path, &[], DOWNLOAD_TIME_MAX)?.into_reader())
     }
 
-    pub(crate) fn post<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        key: Option<&str>,
-        body: &impl Serialize,
-    ) -> Result<T> {
-        let mut request =
+    pub(crate) fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        let request =
             self.agent.post(format!("{}{path}", self.url)).header("authorization", &self.authorization);
-        if let Some(key) = key {
-            request = request.header("idempotency-key", key);
-        }
         self.parse(self.check(request.send(serde_json::to_vec(body)?))?)
     }
 

@@ -109,7 +109,7 @@ fn send_batch(desk: &Desk, mirror: &Mirror, behind: Option<Head>) -> Result<Head
         })?;
     }
     let officers = std::fs::read_to_string(&mirror.officers_file).unwrap_or_default();
-    let head: Head = mirror.peer.post("/v1/records", None, &Batch { behind, records, officers })?;
+    let head: Head = mirror.peer.post("/v1/records", &Batch { behind, records, officers })?;
     let store = desk.history.store();
     let is_ours =
         head.number <= store.head() && store.record(head.number)?.is_none_or(|it| it.mark() == head.mark);

@@ -34,10 +34,15 @@ impl InUtc for Progress {
     }
 }
 
-impl InUtc for Result<Served> {
+impl InUtc for Served {
     fn in_utc(self, offset: Duration) -> Self {
-        let Ok(Served::Sent(progress)) = self else { return self };
-        Ok(Served::Sent(progress.in_utc(offset)))
+        if let Self::Sent(it) = self { Self::Sent(it.in_utc(offset)) } else { self }
+    }
+}
+
+impl<T: InUtc> InUtc for Result<T> {
+    fn in_utc(self, offset: Duration) -> Self {
+        self.map(|it| it.in_utc(offset))
     }
 }
 

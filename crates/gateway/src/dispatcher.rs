@@ -11,7 +11,7 @@ use postern_rest::Allowance;
 use postern_wire::BundleId;
 use tokio::sync::{oneshot, watch};
 
-use crate::order::{Order, Terms};
+use crate::order::Order;
 
 /// A longer transaction would keep the device from its link.
 const BATCH_MAX: usize = 1_024;
@@ -65,9 +65,7 @@ impl Dispatcher {
     }
 
     pub(crate) async fn prepare(&self, order: Order) -> Result<Ticket> {
-        if let Terms::Ticket(_) = order.terms {
-            return Err(Error::BadInput("a ticket is for `to` or `mission`"));
-        }
+        order.preparing()?;
         match self.ask(order, None).await? {
             Served::Prepared(ticket) => Ok(ticket),
             Served::Sent(_) => unreachable!("it has asked for a ticket"),
@@ -90,11 +88,9 @@ impl Dispatcher {
 
 impl Job {
     fn errand(&self) -> Errand<'_> {
-        let Order { payload, terms } = &self.order;
-        match terms {
-            Terms::Ticket(ticket) => Errand::SendPrepared(ticket, payload),
-            Terms::Given(terms) if self.waits_until.is_none() => Errand::Prepare(terms.draft(payload)),
-            Terms::Given(terms) => Errand::Send(terms.draft(payload)),
+        match (self.waits_until, self.order.preparing()) {
+            (None, Ok(preparing)) => preparing,
+            _ => self.order.sending(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use postern_device::{Attachment, Draft, Expiry, Recipients, Ticket};
+use postern_device::{Attachment, Draft, Errand, Error, Expiry, Recipients, Ticket};
 use postern_rest::{Problem, Whole};
 use postern_wire::BundleId;
 use postern_wire::limits::VALIDITY_MAX;
@@ -114,6 +114,20 @@ impl Order {
     pub(crate) fn is_for_mission(&self) -> bool {
         matches!(self.terms, Terms::Given(Given { mission: Some(_), .. }))
     }
+
+    pub(crate) fn sending(&self) -> Errand<'_> {
+        match &self.terms {
+            Terms::Ticket(ticket) => Errand::SendPrepared(ticket, &self.payload),
+            Terms::Given(terms) => Errand::Send(terms.draft(&self.payload)),
+        }
+    }
+
+    pub(crate) fn preparing(&self) -> Result<Errand<'_>, Error> {
+        match &self.terms {
+            Terms::Ticket(_) => Err(Error::BadInput("a ticket is for `to` or `mission`")),
+            Terms::Given(terms) => Ok(Errand::Prepare(terms.draft(&self.payload))),
+        }
+    }
 }
 
 pub(crate) enum Terms {
@@ -132,7 +146,7 @@ pub(crate) struct Given {
 }
 
 impl Given {
-    pub(crate) fn draft<'a>(&'a self, payload: &'a [u8]) -> Draft<'a> {
+    fn draft<'a>(&'a self, payload: &'a [u8]) -> Draft<'a> {
         let to = self.mission.as_deref().map_or(Recipients::Names(&self.names), Recipients::Mission);
         Draft {
             idempotency_key: self.idempotency_key.as_deref(),

@@ -23,21 +23,28 @@ pub struct Repeat {
 #[derive(Clone, Default)]
 pub struct BodyHash(pub Arc<OnceLock<Hash>>);
 
+impl Repeat {
+    /// A caller whose variable is unset sends an empty key, under which each request would be the repeat of an earlier one.
+    pub fn with_key(key: &[u8]) -> Result<Self, Problem> {
+        let key = key.trim_ascii();
+        if (1..=KEY_BYTES_MAX).contains(&key.len()) && key.iter().all(|byte| (b' '..=b'~').contains(byte)) {
+            return Ok(Self { key: Some(String::from_utf8_lossy(key).into()) });
+        }
+        Err(Problem::bad_input(format!(
+            "`Idempotency-Key` has 1 to {KEY_BYTES_MAX} printable ASCII characters"
+        )))
+    }
+}
+
 impl<S: Sync> FromRequestParts<S> for Repeat {
     type Rejection = Problem;
 
-    /// A caller whose variable is unset sends an empty key, under which each request would be the repeat of an earlier one.
     async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Problem> {
         let mut keys = head.headers.get_all("idempotency-key").iter();
         let Some(key) = keys.next() else { return Ok(Self { key: None }) };
-        match key.to_str().map(str::trim) {
-            _ if keys.any(|other| other != key) => Err(Problem::bad_input("send one `Idempotency-Key`")),
-            Ok(key) if (1..=KEY_BYTES_MAX).contains(&key.len()) && !key.contains('\t') => {
-                Ok(Self { key: Some(key.into()) })
-            }
-            _ => Err(Problem::bad_input(format!(
-                "`Idempotency-Key` has 1 to {KEY_BYTES_MAX} printable ASCII characters"
-            ))),
+        if keys.any(|other| other != key) {
+            return Err(Problem::bad_input("send one `Idempotency-Key`"));
         }
+        Self::with_key(key.as_bytes())
     }
 }

@@ -35,7 +35,7 @@ pub(super) fn step(desk: &Desk, confirmer: &mut Confirmer) -> Result<()> {
     }
     if lock(&gateway.reading).round == due.0 {
         let confirmation = json!({ "consumer": gateway.consumer, "number": due.1 });
-        gateway.peer.post::<IgnoredAny>("/v1/confirm", None, &confirmation)?;
+        gateway.peer.post::<IgnoredAny>("/v1/confirm", &confirmation)?;
     }
     *confirmer = Confirmer { confirmed: due, next: None };
     Ok(())

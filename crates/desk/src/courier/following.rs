@@ -100,7 +100,7 @@ fn follow_unknown(desk: &Desk, id: PartId, bundle: BundleId, followed: &mut Foll
         })
     };
     if !followed.is_repeated && may_repeat(desk.clock.now()) {
-        sending::submit(desk, id)?;
+        sending::submit(desk, &[id])?;
         followed.is_repeated = true;
         return Ok(());
     }

@@ -67,11 +67,11 @@ pub(crate) fn start(desk: &Arc<Desk>) -> Result<()> {
     let damage = format!("{damaged} records of the history cannot be read");
     desk.health.note(Trouble::Damaged, (damaged > 0).then_some(damage));
 
-    let (mut receiver, mut confirmer, mut follower) = Default::default();
+    let (mut receiver, mut confirmer, mut sender, mut follower) = Default::default();
     repeat(desk, Trouble::Receiving, move |desk| receiving::step(desk, &mut receiver))?;
     repeat(desk, Trouble::Files, files::step)?;
     repeat(desk, Trouble::Confirming, move |desk| confirming::step(desk, &mut confirmer))?;
-    repeat(desk, Trouble::Sending, sending::step)?;
+    repeat(desk, Trouble::Sending, move |desk| sending::step(desk, &mut sender))?;
     repeat(desk, Trouble::Stopping, stopping::step)?;
     repeat(desk, Trouble::Following, move |desk| following::step(desk, &mut follower))?;
     repeat(desk, Trouble::Contacts, directory::step)?;

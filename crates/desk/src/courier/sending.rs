@@ -1,20 +1,24 @@
 //! Hands officers' orders to the gateway, each part exactly once.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use postern_wire::BundleId;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::{IDLE_TIME, directory};
 use crate::Desk;
-use crate::book::Stage;
-use crate::fact::{Fact, Number, PartId, Target};
-use crate::history::Writer;
+use crate::book::{Part, Stage};
+use crate::fact::{Fact, PartId, Target};
 use crate::peer::Refusal;
 
 /// The gateway's answers which mean that it has queued nothing, and never will.
 const FINAL: [u16; 3] = [400, 409, 413];
+/// The gateway takes no more in one call.
+const BATCH_PARTS_MAX: usize = 100;
+/// A batch ends once it is this long, so that it has one order to a whole fleet at most.
+const BATCH_BYTES: usize = 64 << 10;
 
 #[derive(Deserialize)]
 struct Sent {
@@ -26,7 +30,15 @@ struct Prepared {
     ticket: String,
 }
 
-pub(super) fn step(desk: &Desk) -> Result<()> {
+#[derive(Default)]
+pub(super) struct Sender {
+    /// The last step has succeeded. A part that has been offered cannot be taken back with certainty, so a gateway that
+    /// is failing is offered only one.
+    may_batch: bool,
+}
+
+pub(super) fn step(desk: &Desk, sender: &mut Sender) -> Result<()> {
+    let parts_max = if std::mem::take(&mut sender.may_batch) { BATCH_PARTS_MAX } else { 1 };
     let seen = desk.gateway.ordered.count();
     let (mut acknowledgements, mut orders) = (Vec::new(), Vec::new());
     for (number, sent) in desk.history.book().orders() {
@@ -36,72 +48,97 @@ pub(super) fn step(desk: &Desk) -> Result<()> {
         );
     }
     // Orders leave in the order in which they were given. One that cannot leave holds up no answer to an SOS.
-    let results = [send_all(desk, &acknowledgements), send_all(desk, &orders)];
+    let results =
+        [acknowledgements, orders].map(|parts| send_first(desk, &parts[..parts.len().min(parts_max)]));
     results.into_iter().collect::<Result<()>>()?;
+    sender.may_batch = true;
     desk.gateway.ordered.wait(seen, IDLE_TIME);
     Ok(())
 }
 
-/// Only one part at a time is in doubt, so the others can still be taken back with certainty. To spare the disk, one
-/// write has a part's answer and the next one's offer.
-fn send_all(desk: &Desk, parts: &[PartId]) -> Result<()> {
-    if parts.is_empty() {
+/// A call waits behind the gateway's other commits, so each takes as many parts as fit.
+fn send_first(desk: &Desk, parts: &[PartId]) -> Result<()> {
+    let (mut count, mut bytes) = (0, 0);
+    while count < parts.len() && bytes < BATCH_BYTES {
+        bytes += request(desk, parts[count])?.to_string().len();
+        count += 1;
+    }
+    if count == 0 {
         return Ok(());
     }
     // While the gateway is down this fails, so nothing is offered to it.
     let needs_tickets = directory::ask_device(desk)?.failover;
-    let mut answers = Vec::new();
-    let sent = parts.iter().try_for_each(|&part| {
-        let bundle = offer(desk, part, needs_tickets, &mut answers)
-            .and_then(|may_go| may_go.then(|| submit(desk, part)).transpose());
-        answers.extend(match bundle {
-            Ok(bundle) => bundle.map(|id| Fact::Sent(part, id)),
-            Err(error) => Some(Fact::Refused(part, Refusal::with(&error, &FINAL).ok_or(error)?)),
-        });
-        Ok(())
-    });
-    record(desk, desk.history.writer(), answers)?;
-    sent
-}
-
-/// Records the `answers` so far, and that the gateway may have the part, unless it has been taken back first.
-/// Returns whether it may go.
-fn offer(desk: &Desk, id: PartId, needs_ticket: bool, answers: &mut Vec<Fact>) -> Result<bool> {
-    if desk.history.book().part(id).is_some_and(|(_, part)| part.stage == Stage::Offered) {
-        return Ok(true);
-    }
-    let ticket = match needs_ticket {
-        true => Some(desk.gateway.peer.post::<Prepared>("/v1/tickets", None, &request(desk, id)?)?.ticket),
-        false => None,
-    };
-    let writer = desk.history.writer();
-    let may_go = desk.history.book().part(id).is_some_and(|(sent, part)| sent.must_send(part));
-    if may_go {
-        let offer = record(desk, writer, answers.drain(..).chain([Fact::Offered(id, ticket)]).collect())?;
-        // A standby that had the order and not its ticket would make another, and send the order twice. A standby
-        // that is down must not stop orders, though.
-        desk.mirror.iter().filter(|_| needs_ticket).for_each(|mirror| mirror.try_to_copy(offer));
-    }
-    Ok(may_go)
+    send(desk, &parts[..count], needs_tickets)
 }
 
 /// An answer that cannot be stored leaves its part offered, so the gateway is asked again.
-fn record(desk: &Desk, mut writer: Writer, facts: Vec<Fact>) -> Result<Number> {
-    let has_answer = facts.iter().any(|fact| !matches!(fact, Fact::Offered(..)));
-    let last = writer.add(desk.clock.now(), facts)?;
-    if has_answer {
-        desk.gateway.sent.raise();
-        // It may have been taken back meanwhile.
-        desk.gateway.ordered.raise();
-    }
-    Ok(last)
+fn send(desk: &Desk, parts: &[PartId], needs_tickets: bool) -> Result<()> {
+    let answers = match offer(desk, parts, needs_tickets).and_then(|offered| submit(desk, &offered)) {
+        Ok(answers) => answers,
+        Err(error) => match (Refusal::with(&error, &FINAL).ok_or(error)?, parts) {
+            (code, &[part]) => vec![Fact::Refused(part, code)],
+            // The gateway refuses all for one.
+            _ => {
+                return parts
+                    .chunks(parts.len().div_ceil(2))
+                    .try_for_each(|half| send(desk, half, needs_tickets));
+            }
+        },
+    };
+    desk.history.writer().add(desk.clock.now(), answers)?;
+    desk.gateway.sent.raise();
+    // More may wait, and these may have been taken back meanwhile.
+    desk.gateway.ordered.raise();
+    Ok(())
 }
 
-/// Safe to repeat, at this gateway by the key, and at its standby by the ticket.
-pub(super) fn submit(desk: &Desk, id: PartId) -> Result<BundleId> {
-    let request = request(desk, id)?;
-    let key = request.get("ticket").is_none().then(|| format!("desk-{}", id.1));
-    Ok(desk.gateway.peer.post::<Sent>("/v1/bundles?wait=0", key.as_deref(), &request)?.id)
+/// Records that the gateway may have these parts, but for those that have been taken back first. Returns the others.
+fn offer(desk: &Desk, parts: &[PartId], needs_tickets: bool) -> Result<Vec<PartId>> {
+    let those = |is_wanted: &dyn Fn(&Part) -> bool| {
+        let book = desk.history.book();
+        let is_due =
+            |id: &PartId| book.part(*id).is_some_and(|(sent, part)| sent.must_send(part) && is_wanted(part));
+        Vec::from_iter(parts.iter().copied().filter(is_due))
+    };
+    let new = those(&|part| part.stage == Stage::Waiting);
+    let tickets: Vec<Prepared> = ask(desk, "/v1/batches/tickets", if needs_tickets { &new } else { &[] })?;
+    let (mut tickets, mut writer) = (tickets.into_iter().map(|it| it.ticket), desk.history.writer());
+    let due = those(&|_| true);
+    let offers = new.into_iter().map(|id| (id, tickets.next())).filter(|(id, _)| due.contains(id));
+    let last =
+        writer.add(desk.clock.now(), offers.map(|(id, ticket)| Fact::Offered(id, ticket)).collect())?;
+    drop(writer);
+    // A standby that had the order and not its ticket would make another, and send the order twice. A standby that is
+    // down must not stop orders, though.
+    desk.mirror.iter().filter(|_| needs_tickets).for_each(|mirror| mirror.try_to_copy(last));
+    Ok(due)
+}
+
+/// Safe to repeat, at this gateway by the keys, and at its standby by the tickets.
+pub(super) fn submit(desk: &Desk, parts: &[PartId]) -> Result<Vec<Fact>> {
+    let bundles: Vec<Sent> = ask(desk, "/v1/batches/bundles", parts)?;
+    Ok(parts.iter().zip(bundles).map(|(part, sent)| Fact::Sent(*part, sent.id)).collect())
+}
+
+fn ask<T: DeserializeOwned>(desk: &Desk, path: &str, parts: &[PartId]) -> Result<Vec<T>> {
+    if parts.is_empty() {
+        return Ok(Vec::new());
+    }
+    let batched = |id: &PartId| {
+        let bundle = request(desk, *id)?;
+        Ok(
+            json!({ "key": bundle.get("ticket").is_none().then(|| format!("desk-{}", id.1)), "bundle": bundle }),
+        )
+    };
+    let bundles = parts.iter().map(batched).collect::<Result<Vec<_>>>()?;
+    let answers: Vec<T> = desk.gateway.peer.post(path, &json!({ "bundles": bundles }))?;
+    ensure!(
+        answers.len() == parts.len(),
+        "the gateway has answered for {} of {} bundles",
+        answers.len(),
+        parts.len()
+    );
+    Ok(answers)
 }
 
 fn request(desk: &Desk, id: PartId) -> Result<Value> {

@@ -42,10 +42,10 @@ fn unstopped(desk: &Desk) -> Vec<(PartId, BundleId)> {
 
 fn stop(desk: &Desk, part: PartId, bundle: BundleId, wait: u64) -> Result<()> {
     let path = format!("/v1/bundles/{bundle}/cancel?wait={wait}");
-    let answers = match desk.gateway.peer.post::<Cancellation>(&path, None, &json!({})) {
+    let answers = match desk.gateway.peer.post::<Cancellation>(&path, &json!({})) {
         Ok(Cancellation { answers }) => answers,
         Err(error) if Refusal::with(&error, &[404]).is_none() => return Err(error),
-        Err(_) if may_wait_at_relays(desk, part, bundle) => return sending::submit(desk, part).map(drop),
+        Err(_) if may_wait_at_relays(desk, part, bundle) => return sending::submit(desk, &[part]).map(drop),
         Err(_) => [("unknown".into(), 1)].into(),
     };
     if !answers.contains_key("pending") {

@@ -52,6 +52,11 @@ impl Device {
         })
     }
 
+    /// Does these in their order, and none if one is refused.
+    pub fn serve_all(&mut self, now: BootTime, errands: &[Errand]) -> Result<Vec<Served>> {
+        self.queue(now, |s| errands.iter().map(|errand| errand.run(s)).collect())
+    }
+
     /// For each wait that is over, or that is marked to end all the same: its bundle's progress.
     pub fn end_waits(&mut self, waits: &mut [(&mut Awaiting, bool)]) -> Result<Vec<Option<Progress>>> {
         let ends = self.change(|Parts { tx, .. }| {

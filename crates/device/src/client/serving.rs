@@ -12,6 +12,10 @@ impl Client {
         self.write(|device| device.serve(BootTime::now(), errands))
     }
 
+    pub fn serve_all(&self, errands: &[Errand]) -> Result<Vec<Served>> {
+        self.write(|device| device.serve_all(BootTime::now(), errands))
+    }
+
     pub fn end_waits(&self, waits: &mut [(&mut Awaiting, bool)]) -> Result<Vec<Option<Progress>>> {
         self.attempt(self.patience, |device| device.end_waits(waits))
     }

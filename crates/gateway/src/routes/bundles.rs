@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Patience, State};
-use crate::order::{Id, Name, NewBundle};
+use crate::order::{Id, Name, NewBundle, Order};
 use crate::problems::{DeviceFailure, problem};
 
 const MEMBERS_WAIT: Duration = Duration::from_secs(10);
@@ -73,16 +73,24 @@ impl From<Progress> for Bundle {
 pub(super) async fn send(
     gateway: State,
     Query(Patience { wait }): Query<Patience>,
-    Repeat { key }: Repeat,
-    Json(mut new): Json<NewBundle>,
+    repeat: Repeat,
+    Json(new): Json<NewBundle>,
 ) -> Result<(StatusCode, Json<Bundle>), Problem> {
-    if let (Some(key), Some(uploads)) = (&key, &mut new.files) {
-        super::uploads::complete_names(&gateway, key, uploads).await?;
-    }
-    let (wait, order) = (gateway.wait(wait)?, new.check(key, &gateway.uploads)?);
+    let (wait, order) = (gateway.wait(wait)?, check(&gateway, repeat, new).await?);
     let progress = gateway.dispatcher.send(order, wait).await.map_err(problem)?;
     gateway.counters.sends.add(1);
     Ok((if progress.is_queued() { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(progress.into())))
+}
+
+pub(super) async fn check(
+    gateway: &State,
+    Repeat { key }: Repeat,
+    mut new: NewBundle,
+) -> Result<Order, Problem> {
+    if let (Some(key), Some(uploads)) = (&key, &mut new.files) {
+        super::uploads::complete_names(gateway, key, uploads).await?;
+    }
+    new.check(key, &gateway.uploads)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -93,6 +101,13 @@ pub(super) struct Ticket {
     id: BundleId,
     expires_at: u64,
     recipients: Vec<String>,
+}
+
+impl From<postern_device::Ticket> for Ticket {
+    fn from(ticket: postern_device::Ticket) -> Self {
+        let recipients = ticket.recipients().map(str::to_owned).collect();
+        Self { ticket: ticket.to_string(), id: ticket.id(), expires_at: ticket.expires_at().0, recipients }
+    }
 }
 
 /// Get a ticket
@@ -110,18 +125,15 @@ pub(super) struct Ticket {
     ))]
 pub(super) async fn prepare(gateway: State, Json(new): Json<NewBundle>) -> Result<Json<Ticket>, Problem> {
     let order = new.check(None, &gateway.uploads)?;
-    if order.is_for_mission() {
-        learn_members(&gateway).await?;
+    ready_for_tickets(&gateway, order.is_for_mission()).await?;
+    Ok(Json(gateway.dispatcher.prepare(order).await.map_err(problem)?.into()))
+}
+
+pub(super) async fn ready_for_tickets(gateway: &State, needs_members: bool) -> Result<(), Problem> {
+    if needs_members {
+        learn_members(gateway).await?;
     }
-    gateway.call(|device| device.refine_time(MEMBERS_WAIT)).await?;
-    let ticket = gateway.dispatcher.prepare(order).await.map_err(problem)?;
-    let recipients = ticket.recipients().map(str::to_owned).collect();
-    Ok(Json(Ticket {
-        ticket: ticket.to_string(),
-        id: ticket.id(),
-        expires_at: ticket.expires_at().0,
-        recipients,
-    }))
+    gateway.call(|device| device.refine_time(MEMBERS_WAIT)).await
 }
 
 /// It waits here, since the dispatcher would hold up every other caller.

@@ -1,5 +1,6 @@
 //! The handlers. Their attributes and comments make the OpenAPI document.
 
+mod batches;
 mod bundles;
 mod consumers;
 mod device;
@@ -46,6 +47,8 @@ pub(crate) fn all(gateway: Arc<Gateway>, tokens: Tokens<Holder>) -> Router {
     let mut guarded = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(bundles::send))
         .routes(routes!(bundles::prepare))
+        .routes(routes!(batches::send_batch))
+        .routes(routes!(batches::prepare_batch))
         .routes(routes!(bundles::show_bundle))
         .routes(routes!(bundles::list_recipients))
         .routes(routes!(bundles::cancel))

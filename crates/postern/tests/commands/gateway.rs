@@ -163,6 +163,25 @@ fn a_key_sends_once_across_a_kill_and_a_refusal_stops_no_other_order() {
 }
 
 #[test]
+fn a_batch_is_queued_whole_and_in_order_or_not_at_all() {
+    let desk = Desk::with_devices(&["hq", "ana"]);
+    let gateway = Gateway::start(&desk, "hq");
+    let batch = |bundles: &[(&str, &str)]| {
+        let bundles = bundles.iter().map(|(key, text)| json!({"key": key, "bundle": order("ana", text)}));
+        gateway.post("/v1/batches/bundles", json!({"bundles": Vec::from_iter(bundles)}))
+    };
+    let first = batch(&[("a", "one"), ("b", "two")]);
+    assert_eq!(batch(&[("c", "never"), ("a", "other")])["code"], "key_taken");
+    assert_eq!(batch(&[("d", "never"), (" ", "never")])["code"], "bad_input");
+    assert_eq!(batch(&[("e", "never"); 101])["code"], "bad_input");
+    assert_eq!(batch(&[("b", "two"), ("c", "three")])[0]["id"], first[1]["id"]);
+    let alone = gateway.ask("POST /v1/bundles", ("idempotency-key", "a"), order("ana", "one").to_string());
+    assert_eq!(alone.1["id"], first[0]["id"]);
+    gateway.pass_a_bundle_to("ana");
+    assert_eq!(desk.collect("ana"), ["one", "two", "three", "mark"]);
+}
+
+#[test]
 fn an_upload_that_has_lapsed_serves_only_for_a_repeat() {
     let desk = Desk::with_devices(&["hq", "ana"]);
     let gateway = Gateway::start(&desk, "hq");

@@ -1,8 +1,11 @@
 //! Nothing is lost or shown twice, whatever is killed, full or taken over.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::thread::{scope, sleep};
+use std::thread::{scope, sleep, spawn};
 use std::time::Duration;
 
 use postern_cluster::reserve_address;
@@ -151,6 +154,70 @@ fn nothing_is_lost_or_shown_twice_while_the_desk_the_gateway_and_relays_are_kill
             let file = omar.call(&format!("/v1/entries/{}/files/0", report["number"]), None);
             assert!(file == (200, photo(text(&report["text"]))));
         }
+    }
+}
+
+/// Passes the desk's calls on to a gateway, and counts those that send. It breaks them off while `is_failing`.
+fn count_sends(
+    listener: TcpListener,
+    gateway: SocketAddr,
+    sends: Arc<AtomicUsize>,
+    is_failing: Arc<AtomicBool>,
+) {
+    for mut desk in listener.incoming().flatten() {
+        let (sends, is_failing) = (sends.clone(), is_failing.clone());
+        spawn(move || -> io::Result<()> {
+            let (mut gateway, mut bytes) = (TcpStream::connect(gateway)?, [0; 4_096]);
+            let (mut answers, mut back) = (gateway.try_clone()?, desk.try_clone()?);
+            spawn(move || io::copy(&mut answers, &mut back).and_then(|_| back.shutdown(Shutdown::Both)));
+            while let count @ 1.. = desk.read(&mut bytes)? {
+                let line = String::from_utf8_lossy(&bytes[..count]);
+                if line.starts_with("POST /v1/batches/bundles") || line.starts_with("POST /v1/bundles?") {
+                    let is_refused = is_failing.load(Ordering::SeqCst);
+                    sends.fetch_add(1, Ordering::SeqCst);
+                    if is_refused {
+                        break;
+                    }
+                }
+                gateway.write_all(&bytes[..count])?;
+            }
+            gateway.shutdown(Shutdown::Both)
+        });
+    }
+}
+
+#[test]
+fn waiting_orders_leave_together_and_only_one_is_offered_to_a_failing_gateway() {
+    for failover in ["off", "on"] {
+        let post = Post::with(&[("ana", "ridge")]);
+        post.net.json(&format!("--home hq settings --failover {failover}"));
+        let (listener, address) =
+            (TcpListener::bind(post.gateway_address).unwrap(), reserve_address().unwrap());
+        let _gateway =
+            post.serve(&format!("--home hq gateway --listen {address} --token-file tokens --consumer desk"));
+        let (sends, is_failing) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(true)));
+        let shared = (sends.clone(), is_failing.clone());
+        spawn(move || count_sends(listener, address, shared.0, shared.1));
+        post.start_desk("--dir desk --alone");
+        let (dana, mut texts) =
+            (post.officer("Dana"), Vec::from_iter((0..20).map(|it| format!("order {it}"))));
+        dana.order(json!("everyone"), &texts[0]);
+        eventually("the page says so", || dana.get("/v1/news")["troubles"]["sending"].is_string());
+        let orders =
+            Vec::from_iter(texts.iter().map(|text| dana.order(json!({"missions": ["ridge"]}), text)));
+        let tried = sends.load(Ordering::SeqCst);
+        eventually("it has tried again", || sends.load(Ordering::SeqCst) > tried + 1);
+        dana.post(&format!("/v1/orders/{}/take-back", orders[1]), json!({}));
+        assert_eq!(dana.get(&format!("/v1/orders/{}", orders[1]))["entry"]["withdrawn"], 1);
+
+        is_failing.store(false, Ordering::SeqCst);
+        let tried = sends.load(Ordering::SeqCst);
+        texts.remove(1);
+        texts.insert(0, texts[0].clone());
+        let got = mail(&post, "ana", texts.len());
+        assert_eq!(Vec::from_iter(got.iter().map(|it| text(&it["message"]["text"]))), texts);
+        // The last refusal may not have been counted yet. Then comes the offered one, and then the rest.
+        assert!(sends.load(Ordering::SeqCst) <= tried + 3);
     }
 }
 

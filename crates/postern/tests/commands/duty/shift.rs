@@ -59,6 +59,7 @@ fn an_order_waits_for_the_gateway_unless_it_is_taken_back_or_expires() {
     post.kill_gateway();
     eventually("the page says so", || dana.get("/v1/news")["troubles"]["receiving"].is_string());
 
+    dana.order(json!("everyone"), "first");
     let brief = json!({"key": "k", "to": "everyone", "text": "brief", "valid_for_seconds": 1});
     let brief = dana.post("/v1/orders", brief).1["number"].clone();
     let [wrong, right] = ["wrong", "right"].map(|text| dana.order(json!("everyone"), text));
@@ -67,7 +68,8 @@ fn an_order_waits_for_the_gateway_unless_it_is_taken_back_or_expires() {
     post.net.await_time(postern_wire::Time(expires_at));
     post.start_gateway("hq");
 
-    assert_eq!(mail(&post, "ana", 1)[0]["message"]["text"], "right");
+    let got = mail(&post, "ana", 2);
+    assert_eq!([&got[0]["message"]["text"], &got[1]["message"]["text"]], ["first", "right"]);
     dana.awaits_states(right, &[("ana", "delivered")]);
     assert_eq!(dana.get(&format!("/v1/orders/{wrong}"))["entry"]["withdrawn"], 1);
     assert_eq!(dana.get(&format!("/v1/orders/{brief}"))["entry"]["refusals"], json!(["expired"]));
