@@ -295,7 +295,7 @@ The tests are the bug's scenes, or else those that its file names.
 | http-730 | closed | [a connected gateway went on naming a hold that had ended](http-730-held-outlasts-the-hold.md) | [test_gateway_names_a_hold_that_has_ended](../../regressions/tests/devices/test_gateway_names_a_hold_that_has_ended.py) |
 | http-735 | closed | [a start with `--tickets` before failover was on ended the example dispatcher's orders](http-735-early-tickets-end-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
 | http-736 | closed | [the example dispatcher sent orders twice once it was given `--tickets`](http-736-first-tickets-repeat-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
-| http-1250 | **open** | [the desk's orders crawl on a slow disk (open)](http-1250-desk-orders-crawl-on-a-slow-disk.md) | `nothing_is_lost_or_shown_twice_while_the_desk_the_gateway_and_relays_are_killed` |
+| http-1250 | closed | [the desk's orders crawl on a slow disk](http-1250-desk-orders-crawl-on-a-slow-disk.md) | `waiting_orders_leave_together_and_only_one_is_offered_to_a_failing_gateway`, `a_batch_is_queued_whole_and_in_order_or_not_at_all` |
 | http-1261 | closed | [an import's appointments share one operation](http-1261-import-leads-share-one-operation.md) |  |
 | http-1361 | **open** | [14 reports did not come in one overloaded run](http-1361-reports-that-did-not-come.md) |  |
 | new-8 | closed | No file of its own | [test_issued_by](../../regressions/tests/test_issued_by.py) |
