@@ -73,7 +73,7 @@ export interface Written {
 
 export type View =
   | { screen: "welcome" }
-  | { screen: "locked"; passkey: string | null; sends_sos: boolean }
+  | { screen: "locked"; passkey: string | null; sends_sos: boolean; has_sos_failed: boolean }
   | { screen: "joining"; link: Link; is_refused: boolean }
   | ({ screen: "home" } & Home)
   | { screen: "revoked" }

@@ -30,6 +30,43 @@ async function mailUntil(team, isEnough) {
   return mail;
 }
 
+/** Returns the name of its lead, who has joined. */
+async function moveToAnotherMission(team, phone) {
+  const [harbour, lead] = [`harbour${team.suffix}`, `lead${team.suffix}`];
+  const [{ invite }] = await team.admin("device", "add", lead, "--mission", harbour);
+  await team.admin("--home", lead, "join", invite);
+  await team.admin("mission", "set", harbour, "--talk", "all");
+  await team.admin("mission", "move", team.mission, harbour, phone.name, "--yes");
+  return lead;
+}
+
+/** Returns the new phone's folder. */
+async function replacePhone(team, name) {
+  const [{ invite }] = await team.admin("device", "replace", name, "--yes");
+  await team.admin("--home", `${name}-new`, "join", invite);
+  return `${name}-new`;
+}
+
+/** For each bundle that has come there, whether it is an SOS. */
+async function callsAt(team, home) {
+  const bundles = (await team.admin("--home", home, "recv")).filter(({ event }) => event === "bundle");
+  return bundles.map(({ message }) => message.sos);
+}
+
+/** She calls while offline and locks the app. It connects after the change, and closes by itself. */
+async function callBehindTheLock(ana, change) {
+  ana.setOnline(false);
+  await ana.tap("SOS");
+  await ana.holdForSos();
+  for (const name of ["Back", "Settings", "Lock now"]) await ana.tap(name);
+  await ana.sees("Your SOS has not left yet. Keep the app open.");
+  await ana.sees("Postern is locked");
+  const result = await change();
+  await Promise.all([ana.page.waitForEvent("load"), ana.comeOnline()]);
+  await ana.sees("Postern is locked");
+  return result;
+}
+
 export default {
   async "an SOS in Arabic outlasts a kill offline, rings at the desk, and she sees who takes it up"(team) {
     await team.useAppServer();
@@ -218,18 +255,49 @@ export default {
     ana.setOnline(false);
     await ana.tap("SOS");
     await ana.holdForSos();
-    const [harbour, lead] = [`harbour${team.suffix}`, `lead${team.suffix}`];
-    const [{ invite }] = await team.admin("device", "add", lead, "--mission", harbour);
-    await team.admin("--home", lead, "join", invite);
-    await team.admin("mission", "set", harbour, "--talk", "all");
-    await team.admin("mission", "move", team.mission, harbour, ana.name, "--yes");
+    const lead = await moveToAnotherMission(team, ana);
     await ana.comeOnline();
     await ana.sees("Your SOS is on its way.");
-    const bundles = (await team.admin("--home", lead, "recv")).filter(({ event }) => event === "bundle");
-    assert.deepEqual(
-      bundles.map(({ message }) => message.sos),
-      [true],
-    );
+    assert.deepEqual(await callsAt(team, lead), [true]);
+  },
+
+  async "an SOS behind the lock goes to her new lead, and to a lead's new phone"(team) {
+    const ana = await team.member("ana");
+    const lead = await callBehindTheLock(ana, () => moveToAnotherMission(team, ana));
+    assert.deepEqual(await callsAt(team, lead), [true]);
+    await ana.unlock();
+    const newPhone = await callBehindTheLock(ana, () => replacePhone(team, lead));
+    assert.deepEqual(await callsAt(team, newPhone), [true]);
+    assert.equal(await ana.text("Your SOS").count(), 0);
+  },
+
+  async "the lock tells of an SOS that has reached nobody"(team) {
+    const ana = await team.member("ana");
+    await callBehindTheLock(ana, () => team.admin("revoke", "--device", team.hq, "--yes"));
+    await ana.sees("Your SOS may not have got through.");
+    await ana.unlock();
+    await ana.page.locator("header .sos", { hasText: "may not have got through" }).click();
+    for (const name of ["I no longer need help", "Tell them", "Back", "Settings"]) await ana.tap(name);
+    while ((await ana.page.evaluate(() => caches.keys())).some((name) => name.includes("SOS")));
+  },
+
+  async "an SOS that is sent again to one who missed it stays taken up, and its end reaches all"(team) {
+    const ben = `ben${team.suffix}`;
+    await team.admin("--home", ben, "join", (await team.invite("ben")).invite);
+    const ana = await team.member("ana");
+    await ana.sees(ben);
+    await ana.tap("SOS");
+    await ana.holdForSos();
+    const [sos] = await mailUntil(team, (mail) => mail.length > 0);
+    await team.desk("send", "--to", ana.name, "--ack", sos.id);
+    await ana.sees(`Your SOS is taken up by ${team.hq}.`);
+    await replacePhone(team, ben);
+    await ana.tap("Send to those who missed it");
+    await ana.page.locator("article.own.sos").nth(1).waitFor();
+    assert.match(await ana.page.locator("header .call").first().innerText(), /taken up/);
+    for (const name of ["I no longer need help", "Tell them"]) await ana.tap(name);
+    const [end] = await mailUntil(team, (mail) => mail.length > 0);
+    assert.equal(end.message.text, "I no longer need help.");
   },
 
   async "the command serves the app's files with their headers, and nothing else"(team) {

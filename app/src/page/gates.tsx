@@ -5,7 +5,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Link } from "../protocol";
 import { ask, start } from "./engine";
 import { linkedInvite, restart } from "./invite";
-import { hasUnsentSos } from "./locking";
+import { sosReminder } from "./locking";
 import { Erase, erase, Icon, LanguageChoice, LinkState, Problem, useAction, useFocus } from "./parts";
 import { makePasskey, mayHavePasskey, secretOf } from "./passkey";
 import { Scanner } from "./scanner";
@@ -17,7 +17,7 @@ const isOutsideAppleApp = "standalone" in navigator && !navigator.standalone && 
 
 function Gate({ title, children }: { title: string; children?: ComponentChildren }) {
   const heading = useFocus<HTMLHeadingElement>();
-  const mayUpdate = !hasUnsentSos.use();
+  const mayUpdate = sosReminder.use() !== "unsent SOS";
   useEffect(() => document.querySelector<HTMLElement>("[autofocus]")?.focus(), []);
   return (
     <main class="gate">
@@ -133,10 +133,13 @@ export function Welcome() {
 
 export function Locked({ passkey, sendsSos }: { passkey: string | null; sendsSos: boolean }) {
   const { run, isBusy, problem } = useAction();
+  const reminder = sosReminder.use();
   const unlock = (secret: string) => ask({ unlock: { secret } });
   return (
     <Gate title={t("unlock.title")}>
-      {(hasUnsentSos.use() || sendsSos) && <Problem>{t(sendsSos ? "sos.waiting" : "sos.locked")}</Problem>}
+      {(sendsSos || reminder) && (
+        <Problem>{t(sendsSos ? "sos.waiting" : reminder === "failed SOS" ? "sos.failed" : "sos.locked")}</Problem>
+      )}
       {linkedInvite.use() && <p>{t("unlock.first")}</p>}
       {problem}
       {passkey ? (

@@ -6,12 +6,16 @@ import { restart } from "./invite";
 import { Watched } from "./watched";
 
 const IDLE_CHECK_MS = 2_000;
-/** The name of an empty cache, which is on the disk at once. A kill loses the last seconds of `localStorage`. */
-const UNSENT_SOS = "unsent SOS";
+/** Each is the name of an empty cache, which is on the disk at once. A kill loses the last seconds of `localStorage`. */
+const REMINDERS = ["unsent SOS", "failed SOS"] as const;
+type Reminder = (typeof REMINDERS)[number] | undefined;
 
 /** It is kept outside her lock, so that a locked app can ask to be opened. */
-export const hasUnsentSos = new Watched(false);
-let noting = (async () => hasUnsentSos.set(await caches.has(UNSENT_SOS)))().catch(() => {});
+export const sosReminder = new Watched<Reminder>(undefined);
+let noting = (async () => {
+  const names = await caches.keys();
+  sosReminder.set(REMINDERS.find((it) => names.includes(it)));
+})().catch(() => {});
 
 export function lock(): void {
   if (view.value.screen === "home" && view.value.has_unsent_sos) void draftsKept().then(() => suggest({ lock: {} }));
@@ -48,18 +52,23 @@ view.watch((shown) => {
   if (isOpen && !wasOpen) touchedAt = clocks();
   // The engine has closed behind the lock. The keys and the mail leave memory only with the page.
   const hasClosed = wasOpen && !isOpen && shown.screen === "locked";
-  if (hasClosed || ["home", "welcome", "revoked"].includes(shown.screen)) {
-    noteUnsentSos(shown.screen === "home" && shown.has_unsent_sos);
-  }
+  if (hasClosed || ["home", "welcome", "revoked"].includes(shown.screen)) remind(reminderOf(shown));
   if (hasClosed) void noting.then(restart);
 });
 
-function noteUnsentSos(isUnsent: boolean): void {
+function reminderOf(shown: typeof view.value): Reminder {
+  if (shown.screen === "locked") return shown.has_sos_failed ? "failed SOS" : undefined;
+  if (shown.screen !== "home") return undefined;
+  if (shown.has_unsent_sos) return "unsent SOS";
+  return shown.open_sos?.tone === "failed" || shown.open_sos?.tone === "unsure" ? "failed SOS" : undefined;
+}
+
+function remind(reminder: Reminder): void {
   noting = noting
     .then(async () => {
-      if (isUnsent === hasUnsentSos.value) return;
-      hasUnsentSos.set(isUnsent);
-      await (isUnsent ? caches.open(UNSENT_SOS) : caches.delete(UNSENT_SOS));
+      if (reminder === sosReminder.value) return;
+      sosReminder.set(reminder);
+      await Promise.all(REMINDERS.map((name) => (name === reminder ? caches.open(name) : caches.delete(name))));
     })
     // A full disk costs only the reminder.
     .catch(() => {});

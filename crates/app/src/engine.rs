@@ -13,6 +13,7 @@ use crate::lock::{Lock, PASSPHRASE_CHARS_MIN};
 use crate::protocol::{Answer, Effect, Focus, Input, Outcome, Refusal, Request, Turn};
 use crate::session::{Moment, Session};
 use crate::sockets::Sockets;
+use crate::sos::OpenCall;
 use crate::view::View;
 use crate::{invite, view};
 
@@ -27,6 +28,8 @@ pub struct Engine {
     stage: Stage,
     /// She has locked the app, and the session stays open only to send an SOS. It shows nothing and takes no request.
     cover: Option<Lock>,
+    /// That of the session which has last closed behind its cover.
+    has_sos_failed: bool,
     sockets: Sockets,
     focus: Focus,
     shown: Option<View>,
@@ -48,6 +51,7 @@ impl Engine {
             open_files,
             stage: Stage::Closed,
             cover: None,
+            has_sos_failed: false,
             sockets,
             focus,
             shown: None,
@@ -89,6 +93,8 @@ impl Engine {
         if let (Some(_), Stage::Open(session)) = (&self.cover, &mut self.stage)
             && !session.has_unsent_sos().unwrap_or(false)
         {
+            let call = OpenCall::find(&mut session.history);
+            self.has_sos_failed = call.map_or(true, |call| call.is_some_and(|it| it.has_failed()));
             self.close();
         }
     }
@@ -238,12 +244,18 @@ impl Engine {
 
     fn view(&mut self) -> Result<View> {
         if let (Some(lock), Stage::Open(_)) = (&self.cover, &self.stage) {
-            return Ok(View::Locked { passkey: lock.passkey.clone(), sends_sos: true });
+            return Ok(View::Locked {
+                passkey: lock.passkey.clone(),
+                sends_sos: true,
+                has_sos_failed: false,
+            });
         }
         Ok(match &mut self.stage {
-            Stage::Closed => self
-                .lock()?
-                .map_or(View::Welcome, |lock| View::Locked { passkey: lock.passkey, sends_sos: false }),
+            Stage::Closed => self.lock()?.map_or(View::Welcome, |lock| View::Locked {
+                passkey: lock.passkey,
+                sends_sos: false,
+                has_sos_failed: self.has_sos_failed,
+            }),
             Stage::Open(session) => view::of(session, &self.focus)?,
             Stage::Revoked => View::Revoked,
             Stage::Failed(why) => View::Failed { why: *why },

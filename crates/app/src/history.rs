@@ -335,7 +335,9 @@ impl History {
     pub(crate) fn add_sent(&mut self, chat: &Chat, entry: Entry, files: Vec<(File, Vec<u8>)>) -> Result<()> {
         let (files, thumbnails): (_, Vec<_>) = files.into_iter().unzip();
         if entry.message.sos {
-            self.set_open_sos(entry.id)?;
+            // A repeat for those who have missed it belongs to the open one.
+            let open = self.open_sos()?.filter(|_| entry.is_for_some);
+            self.set_open_sos(open.or(entry.id))?;
         } else if is_check_in(&entry.message) {
             self.set(LAST_CHECK_IN, entry.id)?;
         }

@@ -16,6 +16,7 @@ mod missions;
 mod preferences;
 mod protocol;
 mod retention;
+mod room_search;
 mod sending;
 mod session;
 mod sockets;

@@ -26,7 +26,7 @@ impl Session {
     /// Returns whether there was news to look at.
     pub(crate) fn follow_missions(&mut self) -> Result<bool> {
         let edition = self.device.directory_edition();
-        if edition.is_none() || edition == self.followed_edition || self.delay().is_some() {
+        if edition.is_none() || self.has_followed_directory() || self.delay().is_some() {
             return Ok(false);
         }
         let (heard, reached) = (self.device.order_givers()?, self.device.missions()?);
@@ -45,5 +45,9 @@ impl Session {
         self.redirect_sos()?;
         self.followed_edition = edition;
         Ok(true)
+    }
+
+    pub(crate) fn has_followed_directory(&self) -> bool {
+        self.followed_edition.is_some() && self.followed_edition == self.device.directory_edition()
     }
 }

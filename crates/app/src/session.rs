@@ -17,6 +17,7 @@ use crate::following::{
 use crate::history::{Chat, History};
 use crate::lookout::Lookout;
 use crate::protocol::{Answer, Refusal};
+use crate::room_search::RoomSearch;
 use crate::sending::{drop_set_aside, note_recipients};
 use crate::sockets::Sockets;
 use crate::view::{self, Expiries, Finder};
@@ -30,10 +31,7 @@ const CONNECTING_TIME_MAX: Duration = Duration::from_secs(4);
 const BATCH_EVENTS: usize = 512;
 const BATCH_BYTES: usize = 1 << 20;
 /// Nothing tells when other programs have made room.
-const STORE_RETRY: Duration = Duration::from_secs(15);
-/// A longer turn has probably tried for much room. The next try waits so many times its excess.
-const LONG_TURN: Duration = Duration::from_secs(1);
-const LONG_TURNS_APART: u32 = 20;
+pub(crate) const STORE_RETRY: Duration = Duration::from_secs(15);
 /// A turn is due at least with each `STORE_RETRY`, so after a longer pause the browser has frozen the app.
 const PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A link that works is silent no longer, even at 2.4 kbit/s.
@@ -69,7 +67,7 @@ pub(crate) struct Session {
     must_reopen: bool,
     /// Why the inbox could not be moved into the history, and when to try again.
     stalled: Option<(Error, BootTime)>,
-    seek_room_at: BootTime,
+    room_search: RoomSearch,
     /// Until then it is too early to say that no relay is in reach.
     connecting_until: BootTime,
     pub last_up_to_date: Option<Time>,
@@ -113,7 +111,7 @@ impl Session {
             least_wall_lead_ms: at.wall_lead_ms(),
             must_reopen: false,
             stalled: None,
-            seek_room_at: at.now,
+            room_search: RoomSearch::at_once(),
             connecting_until: at.now + CONNECTING_TIME_MAX,
             last_up_to_date: None,
         })
@@ -166,11 +164,7 @@ impl Session {
     }
 
     fn seek_room(&mut self) {
-        let Moment { now, last_turn, .. } = self.at;
-        self.seek_room_at =
-            self.seek_room_at.max(now + LONG_TURNS_APART * last_turn.saturating_sub(LONG_TURN));
-        if self.seek_room_at <= now {
-            self.seek_room_at = now + STORE_RETRY;
+        if self.room_search.take_if_due(self.at.now, self.at.last_turn) {
             self.vault.forget_room();
             if self.device.status().delay == Some(Delay::DiskFull) {
                 self.device.set_mode(Mode::Collect);
@@ -232,6 +226,8 @@ impl Session {
             match event {
                 Event::File(file) if file.state.is_end() => self.arrived.remove(&file.number),
                 Event::File(file) => self.arrived.insert(file.number, file.received_bytes),
+                // Her SOS may have to follow, and this can come after the directory's news of it.
+                Event::Delivery(it) if it.state == State::RecipientReplaced => self.followed_edition.take(),
                 _ => None,
             };
         }
@@ -366,7 +362,7 @@ impl Session {
 
     /// For after something is deleted.
     pub(crate) fn make_room(&mut self) -> Answer<()> {
-        (self.stalled, self.seek_room_at) = (None, self.at.now);
+        (self.stalled, self.room_search) = (None, RoomSearch::at_once());
         self.lookout.cut_short();
         Ok(self.vault.compact()?)
     }

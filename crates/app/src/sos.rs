@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use postern_device_core::{Result, State};
 use postern_message::{Message, Position};
+use postern_wire::BundleId;
 use serde::Deserialize;
 
-use crate::history::Chat;
+use crate::history::{Chat, History, Recipient};
 use crate::protocol::{Answer, Refusal};
 use crate::session::Session;
-use crate::view::queued_as;
+use crate::view::{is_missed, queued_as};
 
 /// A position as the browser has given it.
 #[derive(Clone, Copy, Deserialize)]
@@ -45,12 +46,12 @@ impl Session {
 
     /// It takes nothing back. The text, if there is one, follows the SOS to those whom that has called.
     pub(crate) fn end_sos(&mut self, text: String) -> Answer<()> {
-        let Some(id) = self.history.open_sos()? else { return Ok(()) };
-        let mut called = Vec::from_iter(self.device.deliveries(id)?.into_iter().map(|it| it.to));
-        called.retain(|name| self.device.can_reach(name));
+        let Some(call) = OpenCall::find(&mut self.history)? else { return Ok(()) };
+        let called = call.copies.iter().map(|it| &it.to).filter(|name| self.device.can_reach(name));
+        let called = Vec::from_iter(BTreeSet::from_iter(called.cloned()));
         if !text.is_empty() && !called.is_empty() {
-            match self.say(&Chat::sos(), Some(&called), Message { reply_to: Some(id), ..Message::text(text) })
-            {
+            let message = Message { reply_to: Some(call.first()), ..Message::text(text) };
+            match self.say(&Chat::sos(), Some(&called), message) {
                 Ok(()) | Err(Refusal::NobodyThere) => {}
                 Err(refusal) => return Err(refusal),
             }
@@ -58,21 +59,20 @@ impl Session {
         Ok(self.history.transact(|history| history.set_open_sos(None))?)
     }
 
-    /// She may have been moved while she was offline. So until someone has taken her SOS up, and while she reaches none
-    /// of those whom it has called, it goes to those whom she reaches now.
+    /// While she was offline, she may have been moved or her lead's phone replaced. So until someone has taken her SOS
+    /// up, and while she reaches none of the phones that it has called, it goes to those that she reaches now.
     pub(crate) fn redirect_sos(&mut self) -> Result<()> {
-        let Some(id) = self.history.open_sos()? else { return Ok(()) };
-        let Some(((conversation, _), entry)) = self.history.place_of(id)?.zip(self.history.entry_of(id)?)
-        else {
-            return Ok(());
-        };
+        let Some(call) = OpenCall::find(&mut self.history)? else { return Ok(()) };
         let contacts = BTreeSet::from_iter(self.device.contacts()?.into_iter().map(|it| it.name));
-        let copies = self.history.copies(conversation, id)?;
-        if contacts.is_empty() || copies.iter().any(|it| it.acknowledged || contacts.contains(&it.to)) {
+        let is_reached =
+            |it: &Recipient| contacts.contains(&it.to) && it.state != State::RecipientReplaced.code();
+        if contacts.is_empty() || call.copies.iter().any(|it| it.acknowledged || is_reached(it)) {
             return Ok(());
         }
-        // If this fails, the first one goes on showing how far it has got.
-        self.say(&Chat::sos(), None, entry.repeated()).ok();
+        if let Some(entry) = self.history.entry_of(call.first())? {
+            // If this fails, the first one goes on showing how far it has got.
+            self.say(&Chat::sos(), None, entry.repeated()).ok();
+        }
         Ok(())
     }
 
@@ -80,19 +80,69 @@ impl Session {
     /// that may wait for days does not count.
     pub(crate) fn has_unsent_sos(&mut self) -> Result<bool> {
         let Some(conversation) = self.history.conversation(&Chat::sos())? else { return Ok(false) };
-        let mut stranded = self.history.open_sos()?;
-        if let Some(id) = stranded {
-            let has_left = |state: State| state.is_in_custody() || state == State::Delivered;
-            if self.device.deliveries(id)?.iter().any(|it| has_left(it.state)) {
-                stranded = None;
-            }
+        if let Some(call) = OpenCall::find(&mut self.history)?
+            && self.is_stranded(&call)?
+        {
+            return Ok(true);
         }
-        for copy in self.device.outbox()?.into_iter().filter(|it| it.state == State::Queued) {
-            let counts = queued_as(copy.waits_for) == "queued" || Some(copy.sent.id) == stranded;
-            if counts && self.history.place_of(copy.sent.id)?.is_some_and(|(id, _)| id == conversation.id) {
+        for copy in self.device.outbox()? {
+            if copy.state == State::Queued
+                && queued_as(copy.waits_for) == "queued"
+                && self.history.place_of(copy.sent.id)?.is_some_and(|(id, _)| id == conversation.id)
+            {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether it has left for nobody, and still may. One that has failed may yet be [redirected](Self::redirect_sos).
+    fn is_stranded(&mut self, call: &OpenCall) -> Result<bool> {
+        let mut states = Vec::new();
+        for (_, id) in &call.bundles {
+            states.extend(self.device.deliveries(*id)?.into_iter().map(|it| it.state));
+        }
+        let has_left = states.iter().any(|it| it.is_in_custody() || *it == State::Delivered)
+            || call.copies.iter().any(|it| it.acknowledged);
+        // The history hears of a failure after the device does.
+        let is_settled = call.has_failed() && self.has_followed_directory();
+        Ok(!(states.is_empty() || has_left || is_settled))
+    }
+}
+
+/// The open SOS, with its repeats for those who have missed it.
+pub(crate) struct OpenCall {
+    pub conversation: u64,
+    /// With their entries' numbers.
+    pub bundles: Vec<(u64, BundleId)>,
+    pub copies: Vec<Recipient>,
+}
+
+impl OpenCall {
+    pub(crate) fn find(history: &mut History) -> Result<Option<Self>> {
+        let Some(first) = history.open_sos()? else { return Ok(None) };
+        let Some(((_, from), conversation)) =
+            history.place_of(first)?.zip(history.conversation(&Chat::sos())?)
+        else {
+            return Ok(None);
+        };
+        let (mut bundles, mut copies) = (vec![(from, first)], history.copies(conversation.id, first)?);
+        for number in conversation.numbers().filter(|number| *number > from) {
+            let entry = history.entry(&conversation, number)?.unwrap_or_default();
+            if let Some(id) = entry.id.filter(|_| entry.from.is_none() && entry.message.sos) {
+                bundles.push((number, id));
+                copies.extend(history.copies(conversation.id, id)?);
+            }
+        }
+        Ok(Some(Self { conversation: conversation.id, bundles, copies }))
+    }
+
+    fn first(&self) -> BundleId {
+        self.bundles[0].1
+    }
+
+    /// Whether nobody is known to have it, or to get it.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.copies.iter().all(is_missed)
     }
 }

@@ -23,6 +23,7 @@ use crate::preferences::Preferences;
 use crate::protocol::{Focus, Refusal};
 use crate::sending::set_aside_places;
 use crate::session::Session;
+use crate::sos::OpenCall;
 
 /// A search finds the rest.
 const CHATS_MAX: usize = 200;
@@ -37,7 +38,7 @@ const LATEST_ENTRIES: usize = 50;
 #[serde(tag = "screen", rename_all = "snake_case")]
 pub(crate) enum View {
     Welcome,
-    Locked { passkey: Option<String>, sends_sos: bool },
+    Locked { passkey: Option<String>, sends_sos: bool, has_sos_failed: bool },
     Joining { link: Link, is_refused: bool },
     Home(Box<Home>),
     Revoked,
@@ -259,11 +260,11 @@ pub(crate) fn of(session: &mut Session, focus: &Focus) -> Result<View> {
     })))
 }
 
-/// The numbers of the entries that want more of her than to be read, and that of her open SOS.
+/// The numbers of the entries that want more of her than to be read, and those of her open SOS.
 pub(crate) fn calling(session: &mut Session, conversation: &Conversation) -> Result<BTreeSet<u64>> {
     let calls = Viewer::new(session, std::slice::from_ref(conversation))?.calls(conversation).into_iter();
-    let sos = session.history.open_sos()?.map(|id| session.history.place_of(id)).transpose()?.flatten();
-    let sos = sos.filter(|(id, _)| *id == conversation.id).map(|(_, number)| number);
+    let sos = OpenCall::find(&mut session.history)?.filter(|it| it.conversation == conversation.id);
+    let sos = sos.into_iter().flat_map(|it| it.bundles).map(|(number, _)| number);
     Ok(calls.filter(|(call, _)| *call < Call::Unread).map(|(_, number)| number).chain(sos).collect())
 }
 
@@ -356,10 +357,13 @@ impl<'s> Viewer<'s> {
     }
 
     fn open_sos(&mut self) -> Result<Option<OpenSos>> {
-        let Some(id) = self.history.open_sos()? else { return Ok(None) };
-        let Some((conversation, _)) = self.history.place_of(id)? else { return Ok(None) };
-        let tone = self.fates(conversation, Some(id), 0)?.0.last().map_or(Tone::Failed, |fate| fate.tone);
-        let takers = self.history.copies(conversation, id)?.into_iter().filter(|it| it.acknowledged);
+        let Some(call) = OpenCall::find(self.history)? else { return Ok(None) };
+        let mut tone = Tone::Failed;
+        for (_, id) in call.bundles {
+            tone =
+                self.fates(call.conversation, Some(id), 0)?.0.iter().map(|it| it.tone).fold(tone, Tone::max);
+        }
+        let takers = call.copies.into_iter().filter(|it| it.acknowledged);
         Ok(Some(OpenSos { tone, takers: takers.take(CHATS_NAMED_MAX).map(|it| (it.to, it.by)).collect() }))
     }
 
