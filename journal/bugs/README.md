@@ -58,6 +58,9 @@ The tests are the bug's scenes, or else those that its file names.
 | app-978 | closed | [a change of language dropped a draft's photo, and the text went without it](app-978-draft-goes-without-its-photo.md) | [test_draft_goes_without_its_photo](../../regressions/tests/app/test_draft_goes_without_its_photo.py) |
 | app-979 | closed | [a replacement's link was lost on the old phone](app-979-replacements-link-is-lost.md) | [test_replacements_link_is_lost_on_the_old_phone](../../regressions/tests/app/test_replacements_link_is_lost_on_the_old_phone.py) |
 | app-1420 | closed | [the scene of a revoked phone with a full disk failed on slow hosts](app-1420-browser-deletes-the-data-on-a-full-disk.md) | `test_revoked_phone_with_a_full_disk_keeps_its_mail` |
+| app-1720 | closed | [a locked app gave up an SOS in silence](app-1720-locked-app-drops-an-sos.md) |  |
+| app-1721 | closed | [sending an SOS again hid that it was taken up](app-1721-repeat-hides-a-taken-up-sos.md) |  |
+| app-1722 | closed | [a stall put a full phone's search for room off for minutes](app-1722-search-for-room-put-off.md) | `long_turns_put_a_search_off_but_not_for_long` |
 | budget-820 | closed | [a phone greets a doubted relay once each round trip, past its budget](budget-820-greetings-while-a-relay-is-doubted.md) | `old_leases::what_waits_for_a_lease_does_not_greet_a_doubted_relay_once_each_round_trip` |
 | check-1 | closed | [tests and checkers that accepted more after they had failed](check-1-loosened-checks.md) |  |
 | check-2 | **open** | [a broken set-up passed for an open bug, and CI played no control](check-2-open-bugs-took-any-error.md) |  |
