@@ -1,7 +1,9 @@
 # The bugs
 
 `tools/index-bugs` writes this page. A bug is *open* if the [known issues](../../README.md#known-issues) list it,
-or if a scene of it is expected to fail. The others are *closed*, and their files say how.
+or if a scene of it is expected to fail.
+It is a *limit* if it [cannot be fixed](../../docs/limits.md#what-cannot-be-fixed).
+The others are *closed*, and their files say how.
 The tests are the bug's scenes, or else those that its file names.
 
 | id | status | what happened | tests |
@@ -270,7 +272,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-716 | closed | [a restored sender on a byte budget ends one lost file for each search](file-716-one-lost-file-for-each-search.md) | [test_restored_sender_on_a_budget_ends_one_file](../../regressions/tests/files/test_restored_sender_on_a_budget_ends_one_file.py) |
 | file-720 | closed | [a file that a device awaited under 0.5.0 had no slip](file-720-no-slip-for-a-file-from-before-the-update.md) | [test_file_read_of_before_the_update_is_lost_in_a_takeover](../../regressions/tests/files/test_file_read_of_before_the_update_is_lost_in_a_takeover.py) |
 | file-774 | closed | [beyond 16,384 awaited files, a restore lost the further ones](file-774-files-beyond-the-slips-limit.md) | `no_bundle_is_signed_for_while_its_slips_may_be_beyond_the_relays_limit` |
-| file-781 | **open** | [a `file` line from 0.5.0 comes again only with its `--save` (open, and beyond a fix)](file-781-line-from-0-5-0-has-no-folder.md) | [test_file_line_from_the_last_release](../../regressions/tests/files/test_file_line_from_the_last_release.py) |
+| file-781 | limit | [a `file` line from 0.5.0 comes again only with its `--save` (open, and beyond a fix)](file-781-line-from-0-5-0-has-no-folder.md) | [test_file_line_from_the_last_release](../../regressions/tests/files/test_file_line_from_the_last_release.py) |
 | file-861 | **open** | [pieces that get no answer keep later files from other recipients (open)](file-861-unanswered-recipient-holds-up-files.md) | [test_unanswered_recipient_holds_up_others_files](../../regressions/tests/files/test_unanswered_recipient_holds_up_others_files.py) |
 | file-904 | closed | [a file is called *accepted* though its order will not come](file-904-unknown-orders-file-is-called-accepted.md) | `a_file_is_not_called_accepted_while_its_order_is_unknown` |
 | file-905 | closed | [an expired file stays *accepted*, and its question gets no answer](file-905-expired-file-asks-in-vain.md) | `a_file_ends_at_its_own_expiry_though_a_backup_could_have_given_it_a_later_one` |
@@ -434,8 +436,8 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-670 | closed | [a sync that overtook `revoke --issued-by` saved a place that the thief had given](permit-670-a-sync-saves-a-thiefs-place.md) | `a_night_off_the_roster_that_overtakes_issued_by_saves_no_place_that_the_key_gave` |
 | permit-671 | closed | [`--issued-by` misses the last names of a long request that the key gave up](permit-671-issued-by-misses-names-of-a-long-request.md) | `issued_by_suspends_all_of_a_thousand_that_a_given_up_request_named` |
 | permit-672 | closed | [after a restore, `--issued-by` misses a zone from before 0.6.0](permit-672-issued-by-misses-old-zones-after-a-restore.md) | `issued_by_finds_an_old_imports_zone_after_a_restore` |
-| permit-673 | **open** | [`--issued-by` leaves a key's `confirm-time`](permit-673-issued-by-leaves-a-step-in-time.md) | `issued_by_takes_back_the_keys_step_in_time` |
-| permit-674 | **open** | [a release trusts a time that was set back too far before the phone's revocation](permit-674-release-by-a-wrongly-confirmed-time.md) | `nor_does_it_if_the_loss_reads_as_after_it_and_the_phone_is_revoked_only_then` |
+| permit-673 | limit | [`--issued-by` leaves a key's `confirm-time`](permit-673-issued-by-leaves-a-step-in-time.md) | `issued_by_takes_back_the_keys_step_in_time` |
+| permit-674 | limit | [a release trusts a time that was set back too far before the phone's revocation](permit-674-release-by-a-wrongly-confirmed-time.md) | `nor_does_it_if_the_loss_reads_as_after_it_and_the_phone_is_revoked_only_then` |
 | permit-675 | closed | [a sync keeps a place that an import of one row gave before 0.6.0](permit-675-sync-keeps-an-old-import-of-one-row.md) |  |
 | permit-676 | closed | [a sync that overtook a demotion saved the lead](permit-676-a-sync-saves-a-demoted-lead.md) | `a_night_off_the_roster_that_overtakes_a_demotion_does_not_save_the_lead` |
 | permit-677 | closed | [a move that was half done said that nothing was changed](permit-677-half-a-move-says-nothing-was-changed.md) | `a_refused_move_that_is_half_done_says_so_also_to_a_new_leader_and_has_given_nothing` |
@@ -564,7 +566,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-202 | closed | [`send` waited without end behind a reader of its store](phone-202-send-hangs-behind-a-reader.md) | [test_send_hangs_behind_a_reader_of_its_store](../../regressions/tests/devices/test_send_hangs_behind_a_reader_of_its_store.py) |
 | phone-203 | closed | [after key rotations, a small budget got no mail](phone-203-no-mail-after-key-rotations.md) | [test_small_budget_gets_no_mail_after_key_rotations](../../regressions/tests/devices/test_small_budget_gets_no_mail_after_key_rotations.py) |
 | phone-204 | closed | [a rebooted phone got nothing from a slow authority](phone-204-no-proof-from-a-slow-authority.md) | [test_rebooted_phone_gets_nothing_from_a_slow_authority](../../regressions/tests/devices/test_rebooted_phone_gets_nothing_from_a_slow_authority.py) |
-| phone-205 | **open** | [slow answers shortened a validity](phone-205-slow-answers-shorten-a-validity.md) | [test_slow_answer_shortens_a_ticket](../../regressions/tests/devices/test_slow_answer_shortens_a_ticket.py) |
+| phone-205 | limit | [slow answers shortened a validity](phone-205-slow-answers-shorten-a-validity.md) | [test_slow_answer_shortens_a_ticket](../../regressions/tests/devices/test_slow_answer_shortens_a_ticket.py) |
 | phone-206 | closed | [a nearly full phone that was updated opened in neither release](phone-206-full-phone-opens-in-neither-release.md) | [test_full_phone_opens_in_neither_release](../../regressions/tests/devices/test_full_phone_opens_in_neither_release.py) |
 | phone-207 | closed | [the loss of both copies of a record fails the whole device](phone-207-both-copies-of-a-record.md) | [test_damaged_store_costs_the_device](../../regressions/tests/devices/test_damaged_store_costs_the_device.py) |
 | phone-208 | **open** | [tiny budgets are passed, idle, or end too soon (three parts fixed, three open)](phone-208-tiny-budgets.md) |  |
@@ -623,7 +625,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-9 | closed | [Orders under a lost joining passed a roster, were dropped, or held their edge](restore-9-orders-under-a-lost-joining.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-10 | closed | [A replaced node could tell an operator *committed*](restore-10-replaced-node-says-committed.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-11 | closed | [Grants from a time that was later corrected delivered nothing](restore-11-grants-from-a-corrected-time.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
-| restore-12 | **open** | [After a rollback of the authority and one relay, a read bundle was *never handed*](restore-12-false-never-handed.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
+| restore-12 | limit | [After a rollback of the authority and one relay, a read bundle was *never handed*](restore-12-false-never-handed.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-13 | closed | [No revocation was taken while the time was unknown](restore-13-no-revocation-without-time.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
 | restore-14 | closed | [A restore backdated the grants of 0.1.0](restore-14-backdated-grants.md) | `a_grant_of_0_1_0_that_relays_give_back_is_not_dated_before_it_was_made` |
 | restore-15 | closed | [A backup from before a retirement never opened if the relays were lost too](restore-15-retired-keys-without-cards.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
@@ -697,7 +699,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-214 | closed | [grants ended late after a blackout with the time ahead](restore-214-late-ends-after-a-blackout.md) | `a_grant_ends_during_a_power_cut_though_the_time_was_ahead`, `the_signed_time_never_goes_back_and_operators_see_utc` |
 | restore-215 | closed | [a time that was behind let revoked mail go on a new grant](restore-215-old-sender-revives-mail.md) | `a_revocations_time_follows_a_step_only_for_a_sender_that_reads_none`, `a_restore_does_not_lower_the_sum_of_steps` |
 | restore-216 | **open** | [after a power cut, one dead relay stops deliveries until it is written off](restore-216-blackout-waits-for-a-dead-relay.md) | [test_recovery](../../regressions/tests/test_recovery.py) |
-| restore-217 | **open** | [after a power cut, reports call what was queued before it *unknown*](restore-217-unknown-after-a-power-cut.md) | `a_plain_power_cut_puts_nothing_in_doubt` |
+| restore-217 | limit | [after a power cut, reports call what was queued before it *unknown*](restore-217-unknown-after-a-power-cut.md) | `a_plain_power_cut_puts_nothing_in_doubt` |
 | restore-218 | closed | [an election beside slow disks stops deliveries](restore-218-slow-election.md) | [test_elections_beside_slow_disks_and_long_commands](../../regressions/tests/recovery/test_elections_beside_slow_disks_and_long_commands.py) |
 | restore-220 | closed | [a passing error at a node's start erases its log](restore-220-passing-error-erases-a-log.md) | [test_passing_error_at_its_start_erases_a_nodes_log](../../regressions/tests/recovery/test_passing_error_at_its_start_erases_a_nodes_log.py) |
 | restore-221 | closed | [`authority list --save` under `sudo` ended the daily backups](restore-221-save-under-sudo.md) | [test_saving_the_nodes_under_sudo_ends_the_daily_backups](../../regressions/tests/recovery/test_saving_the_nodes_under_sudo_ends_the_daily_backups.py) |
@@ -717,7 +719,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-242 | closed | [after a restore, a late repeat lifts the mark for the name's next phone](restore-242-late-repeat-lifts-the-next-phones-mark.md) | [test_late_keyed_repeat_stops_all_deliveries](../../regressions/tests/recovery/test_late_keyed_repeat_stops_all_deliveries.py) |
 | restore-300 | closed | [after a restore, a replacement is taken for the repeat of an older one](restore-300-replacement-is-taken-for-an-older-one.md) | [test_replacement_is_mistaken_after_an_outage](../../regressions/tests/recovery/test_replacement_is_mistaken_after_an_outage.py) |
 | restore-320 | closed | [a node that missed the upgrade splits the authority](restore-320-node-that-missed-the-upgrade.md) | [test_node_that_missed_the_upgrade_splits_the_authority](../../regressions/tests/recovery/test_node_that_missed_the_upgrade_splits_the_authority.py) |
-| restore-360 | **open** | [a time that is ahead hides part of a blackout (open)](restore-360-time-ahead-hides-an-outage.md) | `it_does_too_if_the_cut_is_longer_than_the_error` |
+| restore-360 | limit | [a time that is ahead hides part of a blackout (open)](restore-360-time-ahead-hides-an-outage.md) | `it_does_too_if_the_cut_is_longer_than_the_error` |
 | restore-361 | closed | [a sender on 0.4.0 revives mail while the time is behind (open)](restore-361-old-sender-before-a-correction.md) | `a_sender_that_reads_no_steps_is_never_told_too_early_a_time_of_a_revocation` |
 | restore-420 | closed | [a console that is opened in a blackout has no button to revoke](restore-420-console-opened-in-a-blackout-has-no-buttons.md) | `a_console_that_is_opened_after_a_blackout_can_keep_deliveries_closed` |
 | restore-421 | closed | [a key for one mission stops all deliveries by a `grant sync`](restore-421-key-for-one-mission-closes-by-a-grant-sync.md) | `a_key_for_one_mission_closes_nothing_by_a_sync_of_all_grants` |
@@ -898,7 +900,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-553 | closed | [a restored phone's undated order was marked `late`](truth-553-undated-order-is-late.md) | `its_undated_order_is_late_only_for_someone_who_has_joined_since` |
 | truth-561 | **open** | [a sender that cannot guess a receipt's fold hears *unknown* (open)](truth-561-a-fold-that-the-sender-cannot-guess.md) | `a_backup_hears_of_every_bundle_that_was_read_between_many_cancelled_ones` |
 | truth-562 | closed | [*caught up* behind a lost bundle, at the relay that never had it](truth-562-caught-up-at-the-relay-that-never-had-it.md) | `a_verdict_tells_of_damage_at_both_other_custodians` |
-| truth-563 | **open** | [after unrelated damage, a phone with a gap is not *caught up* (open)](truth-563-unrelated-damage-delays-a-gap.md) | `damage_to_another_phones_bundle_puts_no_gap_in_doubt` |
+| truth-563 | limit | [after unrelated damage, a phone with a gap is not *caught up* (open)](truth-563-unrelated-damage-delays-a-gap.md) | `damage_to_another_phones_bundle_puts_no_gap_in_doubt` |
 | truth-564 | closed | [mail of a sender on 0.4.0 waits behind a bundle that every custodian has lost (open)](truth-564-a-sender-on-0-4-0-never-vouches.md) | `test_a_lost_bundle_does_not_block_the_mail_of_a_sender_on_0_4_0` |
 | truth-603 | closed | [a new leader asked for the root key for a write-off](truth-603-new-leader-asks-for-the-root-key.md) | `a_new_leader_hears_the_relays_before_it_judges_a_write_off` |
 | truth-604 | closed | [`why` advised a grant that is refused](truth-604-why-advises-a-grant-for-a-leaver.md) | `why_advises_no_grant_for_a_leaver` |
