@@ -98,7 +98,7 @@ pub(crate) enum Effect {
     /// A link that a peer had dialled is gone.
     CallerLeft(ServerLink),
     /// This relay's link to the peer has answered for the first time.
-    PeerReady,
+    PeerReady(RelayId),
     /// The peer has a fresh lease and a link, after it has lacked either.
     PeerRecovered(RelayId),
     /// The peer answers from another boot than it did.

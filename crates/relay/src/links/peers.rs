@@ -674,7 +674,7 @@ impl Peers {
         (link.usage, link.has_slack, link.awaits_pong) = (pong.usage, pong.has_slack, false);
         if !std::mem::replace(&mut link.is_ready, true) {
             self.last_ready_at = now;
-            effects.push_back(Effect::PeerReady);
+            effects.push_back(Effect::PeerReady(relay));
         }
     }
 }

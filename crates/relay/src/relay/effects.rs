@@ -88,7 +88,7 @@ impl Relay {
                 self.accepts.caller_left(link);
                 self.merges.caller_left(link);
             }
-            Effect::PeerReady => self.merges.wake(),
+            Effect::PeerReady(peer) => self.repair().peer_ready(peer),
             Effect::PeerRecovered(peer) => self.repair().peer_recovered(peer),
             Effect::PeerRestarted(peer) => self.repair().peer_restarted(peer),
             Effect::PeerOverdue(peer) => self.accept().peer_overdue(net, peer),

@@ -123,6 +123,13 @@ impl Repairing<'_> {
         self.replicas.make_up_for(self.view, peer);
     }
 
+    pub(crate) fn peer_ready(&mut self, peer: RelayId) {
+        if let Some(boot) = self.peers.boot(peer) {
+            self.replicas.cover_newcomer(self.view, peer, boot);
+        }
+        self.merges.wake();
+    }
+
     pub(crate) fn peer_recovered(&mut self, peer: RelayId) {
         self.replicas.peer_recovered(self.view, peer);
         self.merges.wake();

@@ -66,6 +66,9 @@ struct Ripe {
     /// This copy is whole, or both others seem to be. Otherwise one more failure may leave none.
     has_margin: bool,
     is_routine: bool,
+    /// This copy is returning, and the peer is a newcomer. Only the other custodian may have the old mail, so its merges
+    /// go first, and take no turn behind those of a newcomer that is slow.
+    asks_newcomer: bool,
     at: BootTime,
     partition: Partition,
     /// Among the replica's due merges.
@@ -132,10 +135,16 @@ impl Repairing<'_> {
         work::count(1);
         let is_ripe = |due: &Due| due.at <= self.view.now && self.peers.is_healthy(due.peer, self.view.now);
         let ripe = replica.due.iter().enumerate().filter(|(_, due)| is_ripe(due));
+        let asks_newcomer = |due: &Due| {
+            !replica.is_whole()
+                && replica.has_been_away()
+                && self.view.layout.custodian(partition, due.peer).is_some_and(|it| it.is_newcomer())
+        };
         // Partitions start with different peers, so that repair draws on all of them.
         let (index, due) = ripe
             .min_by_key(|(index, due)| {
-                (!due.is_pressing, !due.is_needed, due.at, (index + partition as usize) % replica.due.len())
+                let turn = (index + partition as usize) % replica.due.len();
+                (!due.is_pressing, !due.is_needed, asks_newcomer(due), due.at, turn)
             })
             .filter(|_| replica.running.is_none() && replica.may_merge(self.view))?;
         let pairs = replica.unpaired_with(self.view, partition) == Some(due.peer);
@@ -148,7 +157,8 @@ impl Repairing<'_> {
         let can_wait =
             if lane == Lane::Returning { self.has_stand_ins(partition) } else { !(pairs || due.is_pressing) };
         let has_margin = replica.is_whole() || self.do_others_seem_whole(partition, replica);
-        Some((lane, Ripe { can_wait, has_margin, is_routine: !due.is_needed, at: due.at, partition, index }))
+        let (is_routine, asks_newcomer) = (!due.is_needed, asks_newcomer(due));
+        Some((lane, Ripe { can_wait, has_margin, is_routine, asks_newcomer, at: due.at, partition, index }))
     }
 
     pub(super) fn line_up(&mut self, partition: Partition) {

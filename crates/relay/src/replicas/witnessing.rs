@@ -120,6 +120,22 @@ impl Replicas {
         }
     }
 
+    /// A relay that has just started may merge from the third custodian before a slow newcomer has named its boot.
+    /// That merge covers nothing, and the newcomer may not be whole for a long time.
+    pub(crate) fn cover_newcomer(&mut self, view: View, peer: RelayId, boot: Boot) {
+        for (partition, replica) in &mut self.own {
+            if !replica.whole
+                && replica.has_been_away()
+                && !replica.covers.contains(&Some(boot))
+                && view.layout.custodian(*partition, peer).is_some_and(|it| it.is_newcomer())
+            {
+                view.co_custodians(*partition)
+                    .filter(|it| *it != peer)
+                    .for_each(|third| replica.press(third, view.now));
+            }
+        }
+    }
+
     /// A survivor that has paired stands in for a restarted peer already.
     pub(crate) fn peer_restarted(&mut self, view: View, peer: RelayId) {
         for (partition, replica) in &mut self.own {

@@ -108,6 +108,8 @@ pub(crate) struct Authority {
     pub has_dropped_first: bool,
     /// The first relay has taken its seat in the last partition at the vacancy's end.
     pub first_is_heir: bool,
+    /// And in so many before the last.
+    pub further_inherited: usize,
     /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
     /// Its placement is the true one, which they have all signed.
@@ -255,8 +257,9 @@ impl Authority {
                 pb::Custody { custodians: vec![1, 2], since: vec![1; 2], ..Default::default() };
         }
         if self.first_is_heir {
-            let last = &mut placement.partitions[self.further_partitions];
-            (last.since[0], last.follows) = (epoch, vec![1]);
+            for custody in placement.partitions.iter_mut().rev().take(1 + self.further_inherited) {
+                (custody.since[0], custody.follows) = (epoch, vec![1]);
+            }
         }
         if self.is_split {
             let kept_by = |custodians: Vec<u32>| pb::Custody {

@@ -6,7 +6,7 @@ use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::{GrantId, pb};
 
 use crate::authority::{RECIPIENTS, SENDER};
-use crate::rig::{NEXT_DAY, Rig, START, acknowledge, envelope, place};
+use crate::rig::{NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place};
 use crate::waking::callers;
 
 const EDGE: u8 = RECIPIENTS[0];
@@ -73,6 +73,39 @@ fn a_relay_that_restarts_first_refills_what_it_shares_with_an_heir() {
         whole(&rig).contains(&(OTHERS as u32))
     });
     assert!(is_last_whole && whole(&rig).len() < OTHERS / 2, "{} are whole", whole(&rig).len());
+}
+
+#[test]
+fn a_restarted_relay_is_enough_with_an_heir_that_was_late_to_answer_it() {
+    let mut rig = with_heir();
+    rig.apart = vec![(0, 1)];
+    rig.restart_process(1);
+    rig.run(100);
+    rig.apart.clear();
+    rig.run(100);
+    rig.apart = vec![(0, 2), (1, 2)];
+    let phone = rig.connect(1, EDGE);
+    rig.send(phone, collect(1));
+    rig.run(150);
+    assert!(!rig.is_whole(0) && is_caught_up(&rig.told(phone), 1));
+}
+
+#[test]
+fn a_slow_heir_does_not_keep_a_restarted_relay_from_the_only_whole_copies() {
+    const OTHERS: usize = 600;
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+    (rig.authority.further_partitions, rig.authority.further_inherited) = (OTHERS, OTHERS);
+    rig.run(300);
+    seat_heir(&mut rig);
+    rig.restart_process(1);
+    while rig.report(1).partitions.iter().all(|it| !it.whole) {
+        rig.run(1);
+    }
+    rig.apart = vec![(0, 1)];
+    rig.run(60);
+    rig.apart = vec![(0, 2), (1, 2)];
+    rig.run(600);
+    assert_eq!(rig.report(1).partitions.iter().filter(|it| !it.whole).count(), 0);
 }
 
 #[test]
