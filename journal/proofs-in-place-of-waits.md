@@ -137,3 +137,25 @@ The merge that makes it whole also *covers* the heir's boot. So only the order w
 
 **On one machine** the changes show no gain. `bench/harrowgate --scale 0.3 --relays-per-zone 3 --regions --incident-only` on ten cores of a busy host had a reconnect p99 of 0.66 s before them and 0.68 after, and a longest of 1.0 and 1.3 s, in one run each.
 The 7.3 s that a build with the spread placement had did not come again. In both, a third of the slowest phones' time was the driver's own, and most others came in the two seconds after a relay's start, when its merges fill those cores.
+
+## A restart beside a starved heir
+
+On separate machines, a relay restarted while its partitions' heir had under half of its cores. The survivor hung 5 s after that relay was up, and [phones waited for up to 39 s](where-the-time-goes.md#the-quarter-again).
+We had put that down to the heir's filling. But an heir need not fill for this: the restarted relay is enough with it, once it has merged from the survivor and so covers the heir's boot.
+
+A course of `--scene triples` gave the same wait. West goes silent at second 1, and each step of its heirs costs 5 or 10 ms from second 15 on. North starts on an old disk at second 20, and south goes silent from 24 to 50. It showed two causes.
+
+| cause | change |
+| --- | --- |
+| North merged from south before the heir's first pong had named its boot. That merge covers nothing, and no other was due for a minute. North was whole, and still could not conclude | *Cover:* a newcomer's first pong has a returning copy merge from the third custodian again |
+| Half of the partitions asked the heir first, and those merges kept their places for as long as the heir took. Others had not asked south by the time that it failed | *Order:* a returning relay's merges from a newcomer go behind those from other custodians |
+
+The longest reconnect, in seconds, over eight seeds from 410000000. A wait of 26 s or more lasted until south was back.
+
+| partitions; a step's cost | neither | order | cover | both |
+| --- | --- | --- | --- | --- |
+| 24; 10 ms | 27 in two seeds | 27 in two | 1.6 at most | 1.6 at most |
+| 1,024; 10 ms | 26 to 27 in all | 26 to 27 in seven | 1.8 to 4.4 | 2.1 to 3.2 |
+| 4,096; 5 ms | 27 to 30 in all | Not run | 27 to 28 in four, and 4.6 to 7.5 | 4.6 to 9.5 |
+
+What is left is the time that the starved heir takes to answer. So the course is not kept, since it would need a bound of its own. Each cause has a test in `crates/relay/tests/logic/heirs.rs`.
