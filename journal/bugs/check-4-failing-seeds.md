@@ -59,6 +59,6 @@ Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-br
 **The timer.** The fence acts 500 ms before the timer of an expiry, but only on the relay's tick of 50 ms, and the clocks' drift takes 13 ms more. [The design](../expiry-and-the-timer.md) had always said 450 ms. The promises had rounded that up to 0.5 s, and the simulator let a turn last that long while it forbade the kill. The margin cannot grow, since it, the widest checkpoint and a nonce's wait add up to the 4 s by which a bundle may end early.
 The promise now says 0.4 s, which `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket` holds the relay to. The simulator lets the timer kill a running relay only in a throttled turn that has lasted 420 ms. The first seed was not replayed. In the second, the timer fired 470 ms into a turn. With a throttle of 500 ms in place of the pause in `expiry with bytes queued`, 2 of 150 seeds took that path, and kept every promise.
 
-## Not traced
+## The month of rosters
 
-- In the generated month of rosters (`model::month`), 8 of 500 fresh seeds, such as 915592 and 7152085, stop at the guard against ending over a tenth of the edges. Whether the generator or the guard is wrong for an organization of 100 was not traced.
+In `model::month`, 8 of 500 fresh seeds stopped at the guard against ending over a tenth of the edges. That is [roster-1621](roster-1621-two-leavers-stop-a-small-sync.md).

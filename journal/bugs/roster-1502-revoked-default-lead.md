@@ -8,4 +8,6 @@
 
 **Fix.** Only a lead that is not revoked or suspended, and has not left, waives the guard. The answer names the others under `leads_out_of_use`. A revoked or suspended lead still gets its place in a mission that is meant, so that `device replace` or `resume` mends all.
 
+Since [roster-1500](roster-1500-default-lead-keeps-a-parked-leaver-in.md), no lead waives the guard.
+
 **Test.** `a_default_lead_that_cannot_send_waives_no_guard_and_is_named`.

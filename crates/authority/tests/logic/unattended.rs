@@ -141,7 +141,8 @@ fn only_a_new_mission_gets_the_defaults_and_no_slip_makes_one() {
             .contains("--new-mission")
     );
 
-    let moved = sync(&mut rig, led_by("desk", &["ana/red", "ben/blue", "cem/quiet"]));
+    let moving = led_by("desk", &["ana/red", "ben/blue", "cem/quiet"]);
+    let moved = sync(&mut rig, SyncRoster { meant_missions: Some(vec!["blue".into()]), ..moving });
     assert_eq!((moved.housekeeping.founded, moved.members.edges.ended), (vec!["blue".to_owned()], 0));
     assert_eq!(places(&mut rig, "desk"), ["red!", "blue!"]);
     assert!(
@@ -292,18 +293,19 @@ fn a_default_lead_that_cannot_send_waives_no_guard_and_is_named() {
     }
 }
 
+/// roster-1500.
 #[test]
-fn a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_movers_are_held() {
-    for unit in ["Offboarding", "To be deleted", "Ausgeschieden", "Staff/Ex-Employees"] {
+fn a_new_unit_of_any_name_gets_no_default_lead_unasked_and_its_movers_are_held() {
+    for unit in ["Pool 9", "Export", "Offboarding", "Staff/Ex-Employees"] {
         let mut rig = red();
         rig.ask(mark("desk", true)).unwrap();
         // Once a joiner had made the mission, nothing would guard it.
         let joining = led_by("desk", &["ana/red", "ben/red", &format!("cem/{unit}")]);
         assert_eq!(rig.ask(Request::SyncRoster(joining)).unwrap_err().leavers, []);
 
-        let mut parking = led_by("desk", &["ana/Export", &format!("ben/{unit}")]);
+        let mut parking = led_by("desk", &["ana/red", &format!("ben/{unit}")]);
         let refusal = rig.ask(Request::SyncRoster(parking.clone())).unwrap_err();
-        assert!(refusal.message.contains("for leavers") && !refusal.message.contains("Export"), "{unit}");
+        assert!(refusal.message.contains("for leavers"), "{unit}");
         let refused = RefusedRoster { leavers: refusal.leavers, ..Default::default() };
         assert_eq!(ask!(rig, Request::HoldLeavers(refused) => Restricted).device_names, ["ben"]);
         assert_eq!(rig.show("ben").device.state, DeviceState::Suspended);
@@ -312,5 +314,41 @@ fn a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_mover
         parking.rows[1].device.is_vouched_for = true;
         assert_eq!(sync(&mut rig, parking).people.resumed, ["ben"]);
         assert_eq!(places(&mut rig, "ben"), [unit]);
+    }
+}
+
+#[test]
+fn a_new_team_keeps_no_leaver_from_being_held_and_only_the_first_roster_founds_unasked() {
+    let mut rig = Rig::new(1);
+    add_by_name(&mut rig, "desk");
+    rig.ask(mark("desk", true)).unwrap();
+    let first = sync(&mut rig, led_by("desk", &["ana/blue", "ben/blue", "cem/blue", "dee/blue"]));
+    assert_eq!(first.housekeeping.founded, ["blue"]);
+    let next = led_by("desk", &["ana/blue", "ben/green", "cem/green"]);
+    assert_eq!(rig.ask(Request::SyncRoster(next)).unwrap_err().leavers, [rig.show("dee").device.id]);
+}
+
+/// roster-1621.
+#[test]
+fn two_who_leave_a_team_where_all_talk_are_an_ordinary_day_but_four_or_a_server_are_not() {
+    let mut rig = Rig::new(1);
+    let team = (0..10).map(|at| format!("p{at}/team"));
+    let rows = Vec::from_iter(team.chain((10..60).map(|at| format!("p{at}/field"))));
+    let rows = Vec::from_iter(["hq/field"].into_iter().chain(rows.iter().map(String::as_str)));
+    sync(&mut rig, roster(&rows));
+    let (names, join) = (vec!["hq".into()], Some("field".into()));
+    rig.ask(Request::ChangeMembers(ChangeMembers { names, join, leads: Some(true), ..Default::default() }))
+        .unwrap();
+    for (mission, talk) in [("team", Talk::All), ("field", Talk::Leads)] {
+        let set = SetMissions { missions: vec![mission.into()], talk: Some(talk), ..Default::default() };
+        rig.ask(Request::SetMissions(set)).unwrap();
+    }
+    let mut objection = |rows: &[&str]| {
+        sync(&mut rig, SyncRoster { ended_max: None, dry_run: true, ..roster(rows) }).members.objection
+    };
+    assert_eq!(objection(&[&rows[..1], &rows[3..]].concat()), None);
+    let four_move = [&["hq/field", "p0/field", "p1/field", "p2/field", "p3/field"], &rows[5..]].concat();
+    for damaged in [&four_move, &rows[1..], &rows[2..]] {
+        assert!(objection(damaged).unwrap().contains("open edges would end"));
     }
 }

@@ -433,7 +433,9 @@ fn a_nightly_sync_spares_the_desk_leads_new_missions_and_ends_with_a_leavers_pho
         .for_each(|(home, at)| desk.join(home, &json!({"invite": rows[at][1]})));
 
     desk.write("roster.csv", format!("{head}Eva Berg,harbour,E1,eva@example.org\n"));
-    assert_eq!(desk.json(job)["housekeeping"]["founded"], json!(["harbour"]));
+    desk.run(job).exits(1).says("--new-mission harbour");
+    let founded = desk.json(&format!("{job} --new-mission harbour"))["housekeeping"]["founded"].clone();
+    assert_eq!(founded, json!(["harbour"]));
     desk.send("ana", "hq", "sos");
     assert_eq!(desk.collect("hq"), ["sos"]);
     desk.json("device rename ana Eva");

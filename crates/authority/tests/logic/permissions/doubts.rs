@@ -207,7 +207,8 @@ fn a_refusal_names_whom_the_file_lacks_only_if_nothing_suggests_damage() {
         rig.ask(Request::SyncRoster(sync)).unwrap_err().leavers
     };
     let (of_whole_file, of_cut_file) = (leavers(3), leavers(1));
-    assert_eq!((of_whole_file, of_cut_file), (vec![rig.show("cy").device.id], vec![]), "permit-958");
+    let lacked_and_parked = ["cy", "dee"].map(|it| rig.show(it).device.id).into();
+    assert_eq!((of_whole_file, of_cut_file), (lacked_and_parked, vec![]), "permit-958");
 }
 
 #[test]

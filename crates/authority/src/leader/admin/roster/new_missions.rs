@@ -1,16 +1,17 @@
-//! Notices a new mission that may be what a spreadsheet or a script has left in place of a value.
+//! Notices a new mission that may be no team, such as what a spreadsheet or a script has left in place of a value.
 //!
 //! Such a slip can be any word of any language, so no list has them all. But each does the same harm: it moves a phone
 //! to where no order comes. So a sync makes no mission unasked that takes a phone out of one with a rule. A joiner
 //! leaves none, and for her only the name's form can tell.
 //!
-//! A default lead ends that harm, but would send its orders to leavers whom a directory parks in a unit of their own.
-//! Their rows are the same as those of a new team, so there too only the name can tell.
+//! A new mission may also be a unit in which the directory parks its leavers. Their rows are the same as those of a new
+//! team, whatever its name. So nobody moves there unasked, and only the first roster gives new missions its defaults
+//! unasked: once a joiner had made the mission, nothing would guard it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use postern_admin::{Error, Talk};
-use postern_names::{is_same_name, name_key};
+use postern_names::is_same_name;
 
 use crate::leader::admin::missions::members::Regrouping;
 use crate::leader::admin::session::check;
@@ -21,11 +22,6 @@ use crate::state::{DeviceIndex, NewDevice, Part, State};
 const NAMES_MARKS: &str = "-_./&',()+";
 /// How programs print a value that is no text.
 const LITERALS: [&str; 7] = ["undefined", "nil", "nan", "nat", "true", "false", "0"];
-/// How words begin in the names of units for leavers. A space stands for a word's end.
-const FOR_LEAVERS: &str = "offboard,off board,leaver,leaving ,left company,delet,disabled ,deactiv,deprovision,inactive ,\
-    terminat,separated ,departed ,former ,ex employ,ex staff,exited ,alumni ,archived ,\
-    ausgeschieden,ausgetreten,austritt,ehemalig,deaktiviert,inaktiv,gelöscht,löschen ,\
-    anciens ,sortis ,désactivé,bajas ,desligad,cessati ,uit dienst";
 /// Among the missions that are meant, this stands for all.
 const ANY: &str = "*";
 const NAMED_MAX: usize = 10;
@@ -54,22 +50,22 @@ pub(super) fn in_doubt<'a>(
     all
 }
 
-/// Those of the `new` missions that may be units for leavers, and are not `meant`.
-pub(super) fn for_leavers<'a>(
+/// Those of the missions that would get a sync's defaults, and are not `meant`.
+pub(super) fn unasked<'a>(
     state: &State,
-    new: impl Iterator<Item = &'a str>,
+    founded: impl Iterator<Item = &'a str>,
     meant: &[String],
 ) -> BTreeSet<&'a str> {
-    new.filter(|name| suggests_leavers(name) && is_unasked(state, name, meant)).collect()
+    founded.filter(|name| is_unasked(state, name, meant)).collect()
+}
+
+/// Whether a mover to this one of the `doubtful` missions may have left. A program's output says nothing about her.
+pub(super) fn may_be_for_leavers(doubtful: &BTreeSet<&str>, name: &str) -> bool {
+    doubtful.contains(name) && !looks_like_code(name)
 }
 
 fn is_unasked(state: &State, name: &str, meant: &[String]) -> bool {
     check::mission(state, name).is_err() && !meant.iter().any(|it| it == ANY || is_same_name(it, name))
-}
-
-fn suggests_leavers(name: &str) -> bool {
-    let words = format!(" {} ", name_key(name).replace(|it: char| !it.is_alphanumeric(), " "));
-    FOR_LEAVERS.split(',').any(|start| words.contains(&format!(" {start}")))
 }
 
 /// For an import, which takes nobody out of a mission.
@@ -87,13 +83,13 @@ pub(crate) fn check_of_joiners(state: &State, joiners: &[NewDevice], meant: &[St
 /// Each with the option that overrules it.
 pub(super) fn objections(doubtful: &BTreeSet<&str>) -> impl Iterator<Item = (String, String)> {
     doubtful.iter().take(NAMED_MAX).map(|name| {
-        let reason = if suggests_leavers(name) {
+        let reason = if looks_like_code(name) {
+            format!("{name:?} is no mission yet, and may be a slip that keeps its members from their orders")
+        } else {
             format!(
-                "{name:?} would become a mission, though its name suggests a unit for leavers \
+                "{name:?} is no mission yet, and may be a slip or a unit for leavers \
                  (for such a unit, add `word.\"HEADING\".{name:?} = \"left\"` to the mapping)"
             )
-        } else {
-            format!("{name:?} is no mission yet, and may be a slip that keeps its members from their orders")
         };
         (reason, format!("--new-mission {}", argument(name)))
     })

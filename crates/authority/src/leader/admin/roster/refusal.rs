@@ -22,6 +22,21 @@ use crate::state::{Change, DeviceIndex, Doubt, State, Verb};
 const HOLDING: &str = "a roster that was refused says that they have left";
 const SETTLING: &str = "a roster has gone in since the one that was refused";
 
+/// Whom a refusal names for [`hold`]. The `parked` may have left too, and would else keep their old missions' mail. But
+/// a new team must not make the `sure` leavers look so many that nobody is held.
+pub(super) fn to_hold(
+    state: &State,
+    (sure, parked): (Vec<DeviceIndex>, Vec<DeviceIndex>),
+    allowed: usize,
+) -> Vec<DeviceIndex> {
+    let is_new = |it: &&DeviceIndex| {
+        let is_out = state.directory.devices()[**it].restriction.is_revoked()
+            || state.directory.leavings().is_in_no_mission(**it);
+        !is_out && state.hold_on(**it, Doubt::HasLeft).is_none()
+    };
+    if sure.iter().chain(&parked).filter(is_new).count() > allowed { sure } else { [sure, parked].concat() }
+}
+
 pub(super) fn hold(
     call: &mut Call,
     said_to_have_left: BTreeSet<DeviceIndex>,

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use postern_admin::limits::{FRAME_ROWS_MAX, GRANT_VALIDITY_MAX, LISTED_MAX, ROWS_MAX};
-use postern_admin::{
-    DevicesAdded, Error, Housekeeping, RefusedRoster, Response, RosterRow, SyncRoster, Talk,
-};
+use postern_admin::{DevicesAdded, Error, Housekeeping, RefusedRoster, Response, RosterRow, SyncRoster};
 use postern_names::name_key;
 use postern_wire::Hash;
 
@@ -212,8 +210,6 @@ struct Comparison {
     founding: Founding,
     /// The default leads that can send no order.
     leads_out_of_use: Vec<DeviceIndex>,
-    /// Whether a new mission's members get their orders, and strangers whom a slip puts there get no edge to each other.
-    are_new_missions_led: bool,
 }
 
 /// What a sync had set out to do when it overtook a job.
@@ -352,8 +348,6 @@ impl Comparison {
         };
         self.leads_out_of_use = leads.iter().copied().filter(is_out_of_use).collect();
         let Some(talk) = sync.policy.talk() else { return Ok(()) };
-        self.are_new_missions_led =
-            leads.len() > self.leads_out_of_use.len() && matches!(talk, Talk::Leads | Talk::Announce);
         // One that is revoked or suspended gets its place, and leads once it is replaced or resumed.
         leads.retain(|it| !has_left(it));
         let known = rows.known.iter().map(|(line, listed)| (Some(*line), listed));
@@ -361,6 +355,36 @@ impl Comparison {
         let places = all.flat_map(|(line, listed)| listed.missions.iter().map(move |it| (line, it)));
         self.founding = Founding::plan(state, (talk, &leads), places)?;
         Ok(())
+    }
+
+    fn doubtful_missions<'a>(
+        &'a self,
+        state: &State,
+        regroupings: &'a [Regrouping],
+        sync: &SyncRoster,
+    ) -> BTreeSet<&'a str> {
+        let (Some(meant), rows) = (&sync.meant_missions, &self.rows) else { return BTreeSet::new() };
+        let listed = rows.known.values().chain(rows.joiners.values()).flat_map(|it| &it.missions);
+        let movers = (regroupings, &rows.people.unproven_movers);
+        let is_first_roster = rows.known.keys().all(|it| state.is_server(*it));
+        let founded = self.founding.missions().filter(|_| !is_first_roster).map(|it| &**it);
+        &new_missions::in_doubt(state, listed.map(|it| &*it.0), movers, meant)
+            | &new_missions::unasked(state, founded, meant)
+    }
+
+    /// Those whom the rows put only into missions that may be units for leavers.
+    fn parked(
+        &self,
+        state: &State,
+        regroupings: &[Regrouping],
+        doubtful: &BTreeSet<&str>,
+    ) -> Vec<DeviceIndex> {
+        let is_parked = |listed: &Listed| {
+            listed.missions.iter().all(|(name, _)| new_missions::may_be_for_leavers(doubtful, name))
+        };
+        let listed = |it: DeviceIndex| self.rows.known.get(&state.directory.devices()[it].line);
+        let all = regroupings.iter().map(|it| it.device);
+        all.filter(|it| listed(*it).is_some_and(is_parked) && !state.is_server(*it)).collect()
     }
 
     fn housekeeping(&self, state: &State, regroupings: &[Regrouping]) -> Housekeeping {
@@ -455,21 +479,14 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                 || regroupings.iter().filter(|it| !rows.known.contains_key(&devices[it.device].line));
             let leavers = || unlisted().filter(|it| it.is_leaver || !it.parts.is_empty());
             summary.leavers = leavers().count();
-            let listed = rows.known.values().chain(rows.joiners.values()).flat_map(|it| &it.missions);
-            let are_led = comparison.are_new_missions_led;
-            let movers = (if are_led { &[] } else { &regroupings[..] }, &rows.people.unproven_movers);
-            let doubtful_missions = (sync.meant_missions.as_ref())
-                .map(|meant| new_missions::in_doubt(call.state(), listed.map(|it| &*it.0), movers, meant));
-            let for_leavers = (sync.meant_missions.as_ref()).map_or_else(BTreeSet::new, |meant| {
-                new_missions::for_leavers(call.state(), comparison.founding.missions().map(|it| &**it), meant)
-            });
+            let doubtful_missions = comparison.doubtful_missions(call.state(), &regroupings, &sync);
             let effects = Effects {
                 population: *population,
                 leavers: summary.leavers,
                 unproven_movers: leavers()
                     .filter(|it| rows.people.unproven_movers.contains_key(&it.device))
                     .count(),
-                doubtful_missions: &doubtful_missions.unwrap_or_default() | &for_leavers,
+                doubtful_missions: doubtful_missions.clone(),
                 regroupings: &regroupings,
                 edges: &summary.edges,
                 ended_announcements: forecast.ended_announcements,
@@ -484,14 +501,12 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                 let is_whole = unusual::objection(call, &effects.if_vouched_for(), allowance).is_none();
                 let sure =
                     leavers().filter(|it| is_whole && !rows.people.unproven_movers.contains_key(&it.device));
-                // The refusal would leave them their old missions' mail.
-                let parked = regroupings.iter().filter(|it| {
-                    let listed = rows.known.get(&devices[it.device].line);
-                    listed.is_some_and(|it| it.missions.iter().all(|(name, _)| for_leavers.contains(&**name)))
-                        && !call.state().is_server(it.device)
-                });
-                let leavers =
-                    sure.chain(parked).take(FRAME_ROWS_MAX).map(|it| devices[it.device].id).collect();
+                let mut parked = comparison.parked(call.state(), &regroupings, &doubtful_missions);
+                parked.retain(|_| is_whole);
+                let allowed = allowance.leavers.unwrap_or(unusual::usual_leavers(*population));
+                let held =
+                    refusal::to_hold(call.state(), (sure.map(|it| it.device).collect(), parked), allowed);
+                let leavers = held.into_iter().take(FRAME_ROWS_MAX).map(|it| devices[it].id).collect();
                 return Err(Error { leavers, ..unusual::refusal(objection) });
             }
             let joiners: Vec<_> = rows.joiners.keys().map(String::as_str).collect();

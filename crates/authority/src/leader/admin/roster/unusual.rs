@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use postern_admin::{EdgesChanged, Error};
+use postern_admin::{EdgesChanged, Error, Talk};
 
 use super::new_missions;
 use crate::leader::admin::missions::members::Regrouping;
@@ -14,7 +14,7 @@ use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
 use crate::leader::admin::session::scope::Scope;
 use crate::leader::diagnosis::survey::copies;
-use crate::state::Part;
+use crate::state::{Part, State};
 
 /// An ordinary day has no more leavers than one in so many devices, or than the second number.
 const LEAVERS_ONE_IN: usize = 50;
@@ -164,12 +164,29 @@ fn many_edges(
     // It stops counting once the sync is sure to be ordinary.
     let open = open.take(ended * CLOSED_ONE_IN).count();
     let edges_of = |devices: usize| (2 * open).saturating_mul(devices) / effects.population.max(1);
+    let of_teammates = if announce { 0 } else { edges_of_few_teammates(call.state(), effects.regroupings) };
+    let of_few = edges_of(DEVICES_WORTH_ALLOWED).max(open / CLOSED_ONE_IN + of_teammates);
     let allowed = (open / CLOSED_ONE_IN)
-        .max(edges_of(DEVICES_WORTH_ALLOWED).min(open - open.div_ceil(CLOSED_ONE_IN)))
+        .max(of_few.min(open - open.div_ceil(CLOSED_ONE_IN)))
         .max(edges_of(leavers_allowed.unwrap_or(0).min(effects.leavers)));
     (ended > allowed).then(|| {
         format!("{ended} of the {open} open edges{whose} would end, and more than {allowed} suggests a damaged file")
     })
+}
+
+/// Where all talk, a member has many more edges than the average device, and two who leave can end a tenth of a small
+/// network's. Each has only what all her team have, unlike a server or a lead whose row is damaged.
+fn edges_of_few_teammates(state: &State, regroupings: &[Regrouping]) -> usize {
+    let missions = state.directory.missions();
+    let edges = |it: &Regrouping| {
+        let mut left = it.parts.iter().filter(|(.., after)| *after == Part::Outsider);
+        let mission =
+            left.find_map(|(name, ..)| missions.by_name(name).filter(|it| !missions.is_filled(*it)))?;
+        (missions.ordinary(it.device).count() == 1 && missions[mission].rule?.talk == Talk::All)
+            .then(|| 2 * missions.members(mission).all.len().saturating_sub(1))
+    };
+    let each = Vec::from_iter(regroupings.iter().filter_map(edges).take(DEVICES_WORTH_ALLOWED + 1));
+    if each.len() > DEVICES_WORTH_ALLOWED { 0 } else { each.iter().sum() }
 }
 
 /// A column that has slipped by a row ends no edge where one server leads all missions, but misdirects every order.

@@ -101,6 +101,18 @@ impl Company {
         events
     }
 
+    /// The rows of a directory that leaves today's leavers their status, and moves them to that unit.
+    pub(super) fn rows_with_leavers_in(&self, unit: &str) -> (Vec<RosterRow>, Vec<String>) {
+        let is_new = |it: &Person| it.left.as_ref().is_some_and(|it| it.day.is_none() && it.has_row);
+        let (mut rows, mut parked) = (self.rows(), Vec::new());
+        for (name, _) in self.people.iter().filter(|(_, it)| is_new(it)) {
+            let row = rows.iter_mut().find(|it| it.device.person == format!("E{name}")).unwrap();
+            (row.device.mission, row.device.has_left, row.leads) = (unit.into(), false, Some(false));
+            parked.push(name.clone());
+        }
+        (rows, parked)
+    }
+
     pub(super) fn rows(&self) -> Vec<RosterRow> {
         let listed = self.people.iter().filter(|(_, it)| it.left.as_ref().is_none_or(|it| it.has_row));
         let row = |(name, person): (&String, &Person)| RosterRow {

@@ -3,6 +3,7 @@
 //! No night is refused, though leaders die in the midst of some and backups are restored. After each, a relay's real gate
 //! opens exactly the company's edges, and hands no earlier day's mail to anyone who should not have it now. The previews
 //! say what is done, leavers' phones are revoked on their day, and `status` is silent unless the job has stopped.
+//! Where the directory parks a leaver in a new unit, a job that has not vouched for new missions suspends her.
 
 mod company;
 
@@ -39,6 +40,8 @@ struct Month {
     orders: BTreeMap<(GrantId, String), (pb::Grant, Stamp)>,
     open: BTreeSet<Ends>,
     backups: Vec<Vec<u8>>,
+    /// Whether the directory moves some leavers to new units, and changes nothing else in their rows.
+    parks_leavers: bool,
 }
 
 impl Month {
@@ -75,6 +78,7 @@ impl Month {
             unused_invites: BTreeMap::new(),
             orders: BTreeMap::new(),
             open: BTreeSet::new(),
+            parks_leavers: seed % 4 > 1,
         }
     }
 
@@ -100,9 +104,11 @@ impl Month {
             revoke_after_ms: Some(GRACE_DAYS * DAY_MS - DAY_MS / 2),
             next_within_ms: None,
         };
-        let meant_missions =
-            Some(Vec::from_iter((self.company.default_talk == Talk::All).then(|| "*".into())));
+        let meant_missions = Some(vec!["*".into()]);
         let sync = SyncRoster { rows: self.company.rows(), policy, meant_missions, ..Default::default() };
+        if self.parks_leavers && day > 0 {
+            self.try_with_parked_leavers(&sync, day);
+        }
         let preview =
             ask!(self.rig, Request::SyncRoster(SyncRoster { dry_run: true, ..sync.clone() }) => DevicesAdded);
         assert_eq!((&preview.members.objection, &preview.people.kept_out), (&None, &Vec::new()));
@@ -144,6 +150,20 @@ impl Month {
             }
         }
         await_relays(&mut self.rig);
+    }
+
+    /// The job has not said that any new mission is a team. The night's `sync` is then the operator's correction.
+    fn try_with_parked_leavers(&mut self, sync: &SyncRoster, day: u64) {
+        let (rows, parked) = self.company.rows_with_leavers_in(&format!("pool {day}"));
+        if parked.is_empty() {
+            return;
+        }
+        let job = SyncRoster { rows, meant_missions: Some(Vec::new()), ..sync.clone() };
+        let Error { message: refusal, leavers, .. } = self.rig.ask(Request::SyncRoster(job)).unwrap_err();
+        self.rig.ask(Request::HoldLeavers(RefusedRoster { refusal, leavers, ..Default::default() })).unwrap();
+        await_relays(&mut self.rig);
+        let list = self.rig.relays[0].gate().revocations;
+        assert!(parked.iter().all(|it| list.is_device_suspended(self.phones[it])), "{parked:?} stay in");
     }
 
     fn judge_mail(&mut self) {
@@ -236,4 +256,10 @@ fn play(seed: u64, story: &mut String) {
 #[test]
 fn a_month_of_joiners_movers_and_leavers_needs_nobody_and_lets_nobody_read_what_she_should_not() {
     play_range(seeds(0..6), play);
+}
+
+/// roster-1621.
+#[test]
+fn no_guard_stops_a_day_on_which_two_leave_the_one_team_where_all_talk() {
+    play(915_592, &mut String::new());
 }
