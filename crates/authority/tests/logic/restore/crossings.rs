@@ -2,6 +2,7 @@
 
 use postern_admin::*;
 use postern_authority::Snapshot;
+use postern_wire::RequestId;
 
 use super::confirmed::silence;
 use super::network;
@@ -337,4 +338,46 @@ fn a_list_that_damage_has_cut_short_voids_no_committed_resumption() {
     rig.take_over(Some(&backup));
     rig.await_ready();
     assert_eq!(rig.show("a").device.state, DeviceState::Invited);
+}
+
+/// restore-1622.
+#[test]
+fn the_repeat_of_a_release_that_a_restore_has_emptied_releases() {
+    let mut rig = network();
+    let number = rig.revoke(device("a"));
+    rig.await_commit(number);
+    let (folder, request) = (rig.backup(), RequestId(rig.entropy.bytes()));
+    let (devices, before) = (vec!["a".into()], rig.true_time());
+    let release =
+        ReleaseQuarantine { request, devices, before, clocks_were_right: true, ..Default::default() };
+    silence(&mut rig, &[0, 1]);
+    rig.send(rig.operator, Request::ReleaseQuarantine(release.clone()));
+    rig.run(seconds(1));
+    boot(&mut rig, &folder, 0, 2);
+    rig.run(seconds(20));
+    silence(&mut rig, &[]);
+    rig.run(seconds(2));
+    let mut repeat = || ask!(rig, Request::ReleaseQuarantine(release.clone()) => Restricted);
+    let [second, third] = [repeat(), repeat()];
+    assert!(third.edges > 0 && third.already == third.edges, "nothing is released");
+    assert_eq!([second, third].map(|it| it.revocation.unwrap().number), [number + 2; 2]);
+}
+
+/// restore-1623.
+#[test]
+fn the_repeat_of_a_replacement_whose_new_card_a_restore_has_lost_invites_the_phone() {
+    let mut rig = network();
+    let (backup, old, request) = (rig.backup(), rig.show("a").device.id, RequestId(rig.entropy.bytes()));
+    let (name, reason) = ("a".into(), String::new());
+    let replacement = Request::ReplaceDevice { request, name, reason, shown: Some(old), is_broken: false };
+    rig.relays.iter_mut().for_each(|it| it.is_feed_slow = true);
+    rig.send(rig.operator, replacement.clone());
+    rig.run(seconds(1));
+    rig.take_over(Some(&backup));
+    rig.relays.iter_mut().for_each(|it| (it.is_feed_slow, it.feed_link) = (false, None));
+    rig.await_ready();
+    assert_eq!(rig.show("a").device.state, DeviceState::Revoked);
+    let [second, third] = [(); 2].map(|()| ask!(rig, replacement.clone() => DeviceReplaced));
+    assert!(second.grants > 0 && second.invite.id != old);
+    assert_eq!((third.invite, third.revocation, rig.status().revocation), (second.invite, 1, 1));
 }

@@ -16,7 +16,7 @@ use crate::leader::admin::session::call::{Call, Outcome, done, when};
 use crate::leader::admin::session::check::{self, Faults};
 use crate::leader::admin::session::remainders::{Concern, await_remainders};
 use crate::leader::signatures::REOPENING_GAP;
-use crate::state::{Change, DeviceIndex, Issue, Verb, measure};
+use crate::state::{Change, DeviceIndex, Issue, State, Verb, measure, subjects};
 
 /// Each takes its grants along, and one entry must not hold a checkpoint up.
 const DEVICES_AN_ENTRY: usize = 100;
@@ -93,14 +93,18 @@ pub(crate) fn one(
     let old = retired.map_or_else(|| check::device(state, &name), Ok)?;
     let new = new_phone(request);
     let (mut changes, mut releases) = (Vec::new(), false);
+    let present = state.directory.devices()[old].id;
     if state.revocations.number_of(request).is_none() {
-        let present = state.directory.devices()[old].id;
         check_as_shown(shown, present)?;
         let mut measures = vec![measure(MeasureKind::RevokeDevice, [present.0].into_iter())];
         measures.extend(is_broken.then(|| release_all(call, old)).transpose()?);
         releases = measures.get(1).is_some_and(|release| !release.subjects.is_empty());
         let subject = if is_broken { format!("{name}, whose phone is broken") } else { name };
         changes = call.order(request, measures, Verb::DeviceReplace, subject, reason);
+    } else if has_lost_new_phone(state, request, old) {
+        changes.push(call.audit_of_revocation(request, Verb::DeviceReplace, name, &reason));
+    }
+    if !changes.is_empty() {
         changes.push(Change::Replace {
             old,
             new,
@@ -152,6 +156,17 @@ pub(crate) fn one(
             })
         })
     })
+}
+
+/// Whether a restore has brought back the request's revocation of the phone, and not the card of its successor.
+fn has_lost_new_phone(state: &State, request: RequestId, old: DeviceIndex) -> bool {
+    let (devices, revocations) = (state.directory.devices(), &state.revocations);
+    let recovered = revocations.number_of(request).filter(|it| revocations.is_recovered(*it));
+    let measures = recovered.and_then(|it| revocations.get(it)).map(|it| it.measures()).unwrap_or_default();
+    let revoked = measures.iter().filter(|it| it.kind() == MeasureKind::RevokeDevice);
+    devices[old].holds_name
+        && devices.by_id(new_phone(request)).is_none()
+        && revoked.flat_map(subjects).any(|it| it == devices[old].id.0)
 }
 
 /// Keeps what a broken phone has sent out of quarantine.

@@ -16,7 +16,7 @@ use postern_wire::{DeviceId, GrantId, Hash, RequestId, Time, pb};
 use super::missions::rules;
 use super::restrict::revocations;
 use super::restrict::selection::{Selected, check_as_shown, check_subject_count};
-use super::restrict::{answer, subject};
+use super::restrict::{answer, effective_request, subject};
 use super::session::call::{Call, Outcome, done, when};
 use super::session::check::{self, Faults};
 use super::session::custodians::{
@@ -113,8 +113,9 @@ pub(super) fn stopped_by_number(state: &State, number: u64) -> Result<BTreeSet<D
     Ok(ids.filter_map(|id| state.directory.devices().by_id(DeviceId(id))).collect())
 }
 
-pub(super) fn release(call: &mut Call, release: ReleaseQuarantine) -> Outcome {
+pub(super) fn release(call: &mut Call, mut release: ReleaseQuarantine) -> Outcome {
     check::reason(&release.reason)?;
+    release.request = effective_request(call.state(), release.request);
     // The late bound can go back, so a date that the authority has just shown may be ahead of it.
     let ahead = release.before - call.time().late;
     if ahead > CHECKPOINT_WIDTH_MAX {

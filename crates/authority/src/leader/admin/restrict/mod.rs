@@ -20,7 +20,7 @@ use super::session::check;
 use super::session::custodians::count_waiting;
 use super::session::job::Job;
 use super::session::remainders::{Concern, await_remainders};
-use crate::state::{Batch, Doubt, GrantIndex, Rows, State, Suspects, measure};
+use crate::state::{Batch, Doubt, GrantIndex, Rows, State, Suspects, closes, measure};
 use revocations::{describe, describe_request};
 use selection::{Selected, Subject, check_as_shown, check_none_revoked, check_subject_count};
 
@@ -306,11 +306,14 @@ fn fingerprint<'a>(action: Action, subjects: impl Iterator<Item = &'a Subject>, 
     Hash::of(&[&bytes, undone.join("\n").as_bytes()])
 }
 
-/// A resumption that a restore has renumbered lifts nothing. Its repeat is therefore logged anew, under an
-/// id that further repeats will find.
-fn effective_request(state: &State, mut request: RequestId) -> RequestId {
-    let logged = |request| state.revocations.get(state.revocations.number_of(request)?);
-    while logged(request).is_some_and(|revocation| revocation.measures().is_empty()) {
+/// A restore keeps only what closes of a resumption or a release that was never committed. Its repeat is therefore
+/// logged anew, under an id that further repeats will find.
+pub(super) fn effective_request(state: &State, mut request: RequestId) -> RequestId {
+    let opens_nothing = |number| {
+        let measures = state.revocations.get(number).map(|it| it.measures()).unwrap_or_default();
+        measures.is_empty() || (state.revocations.is_recovered(number) && measures.iter().all(closes))
+    };
+    while state.revocations.number_of(request).is_some_and(opens_nothing) {
         request = RequestId(Hash::of(&[&request.0]).first_half());
     }
     request
