@@ -138,6 +138,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Two phones that stayed delayed beside good custodians](two-delayed-phones.md)
 - [A phone's bad days: clocks, disks, readers, and hearing the end](a-phones-bad-days.md)
 - [A hub's edges change in parts, and one rule lets everyone write to it](hubs-in-parts.md)
+- [The operators' model breaks commands off](interrupted-commands.md)
 - [Hubs: work for what changed, not for every grant](hubs.md)
 - [A relay compares only where a peer can have something to give](narrowed-merges.md)
 - [Cancelling a bundle](cancelling.md)

@@ -469,6 +469,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-1360 | closed | [a long command is taken for unserved, and stops all deliveries](permit-1360-a-long-command-stops-all-deliveries.md) |  |
 | permit-1520 | closed | [the hold for a hub's leaving ended before its edges were closed](permit-1520-a-hubs-hold-ends-before-its-last-part.md) | `a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for` |
 | permit-1541 | closed | [the model frees a leaver's mail on an edge that was closed before he left](permit-1541-model-frees-mail-on-a-closed-edge.md) | `a_later_leaving_frees_nothing_on_an_edge_that_a_revocation_by_issuer_has_closed` |
+| permit-1624 | closed | [tending decided edges that a job in parts had yet to](permit-1624-tending-overtakes-a-job.md) | `a_filled_missions_edges_end_the_same_where_those_of_hubs_change_in_parts` |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |
@@ -761,7 +762,9 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-1521 | closed | [a restore in the middle of a hub's replacement left its new phone without explicit edges](restore-1521-a-restore-strands-a-hubs-explicit-edges.md) | `a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge` |
 | restore-1522 | closed | [a returning member's edge to a leaver whose leaving was held up was open for a moment](restore-1522-a-returning-member-reopens-an-edge-to-a-held-leaver.md) | `a_member_who_returns_reopens_no_edge_to_one_whose_leaving_is_held_up` |
 | restore-1523 | closed | [a hub's leaving that an outage had interrupted held nothing](restore-1523-a-half-done-leaving-of-a-hub-is-not-held.md) | `a_kept_request_holds_the_edges_that_its_interrupted_first_try_has_left_open` |
-| restore-1524 | **open** | [a restore loses the rest of a hub's leaving (open)](restore-1524-a-restore-loses-the-rest-of-a-hubs-leaving.md) |  |
+| restore-1524 | closed | [a restore lost the rest of a hub's leaving](restore-1524-a-restore-loses-the-rest-of-a-hubs-leaving.md) | `a_restore_in_the_middle_of_a_leaving_leaves_no_edge_open_behind_a_kept_request_or_a_repeat` |
+| restore-1622 | closed | [the repeat of a release said *committed*, and released nothing](restore-1622-repeat-of-an-emptied-release.md) | `the_repeat_of_a_release_that_a_restore_has_emptied_releases` |
+| restore-1623 | closed | [the repeat of a replacement blamed another request, and invited no phone](restore-1623-repeat-of-a-replacement-without-its-card.md) | `the_repeat_of_a_replacement_whose_new_card_a_restore_has_lost_invites_the_phone` |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |
@@ -799,10 +802,11 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-261 | closed | [a day for never, with an offset, makes a leaver](roster-261-never-with-an-offset.md) | [test_never_with_an_offset_makes_a_leaver](../../regressions/tests/permission/test_never_with_an_offset_makes_a_leaver.py) |
 | roster-262 | closed | [a western offset is still read as a time](roster-262-western-offset-read-as-a-time.md) | [test_western_offset_is_still_read_as_a_time](../../regressions/tests/permission/test_western_offset_is_still_read_as_a_time.py) |
 | roster-606 | closed | [a fast clock took live invites out of their file](roster-606-fast-clock-drops-live-invites.md) | `a_fast_clock_takes_no_live_invite_out_of_the_file` |
-| roster-1500 | **open** | [a default lead keeps in a leaver whom the directory parks in a new unit (open)](roster-1500-default-lead-keeps-a-parked-leaver-in.md) | `a_new_unit_that_may_be_for_leavers_gets_no_default_lead_unasked_and_its_movers_are_held` |
+| roster-1500 | closed | [a default lead kept in a leaver whom the directory parks in a new unit](roster-1500-default-lead-keeps-a-parked-leaver-in.md) | `a_new_unit_of_any_name_gets_no_default_lead_unasked_and_its_movers_are_held`, `a_new_team_keeps_no_leaver_from_being_held_and_only_the_first_roster_founds_unasked` |
 | roster-1501 | closed | [an operator's revocation after the sync's did not stop a new phone](roster-1501-revoking-a-revoked-leaver-changes-nothing.md) | `a_return_brings_no_new_phone_for_one_that_an_operator_has_revoked_after_the_sync` |
 | roster-1502 | closed | [a default lead that was out of use still counted as one](roster-1502-revoked-default-lead.md) | `a_default_lead_that_cannot_send_waives_no_guard_and_is_named` |
 | roster-1540 | closed | [a sync leaves a joiner in the mission that another request has just given her](roster-1540-joiner-that-another-request-has-added.md) | `a_sync_moves_a_joiner_whom_another_request_has_added_since_its_rows_were_read`, `a_sync_moves_no_joined_phone_that_its_rows_were_not_checked_against`, `a_sync_that_overtakes_another_still_decides_the_missions_of_that_ones_joiners` |
+| roster-1621 | closed | [an ordinary day of a small organization looked like a damaged file](roster-1621-two-leavers-stop-a-small-sync.md) | `two_who_leave_a_team_where_all_talk_are_an_ordinary_day_but_four_or_a_server_are_not`, `no_guard_stops_a_day_on_which_two_leave_the_one_team_where_all_talk` |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-2 | closed | [A sender heard *expired* of a bundle that was read](truth-2-skips-believed.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-3 | closed | [`cancel` blocked nothing](truth-3-cancel-blocked-nothing.md) | [test_truth](../../regressions/tests/test_truth.py) |

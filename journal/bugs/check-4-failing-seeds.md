@@ -62,3 +62,7 @@ The promise now says 0.4 s, which `a_relay_can_stall_for_four_tenths_of_a_second
 ## The month of rosters
 
 In `model::month`, 8 of 500 fresh seeds stopped at the guard against ending over a tenth of the edges. That is [roster-1621](roster-1621-two-leavers-stop-a-small-sync.md).
+
+## A joiner's appointment, in the operators' model
+
+Seed 420000473 of the model with doubts is open, and the fault is the model's. A sync adds a joiner as a lead, and `suspend --issued-by` then suspends her phone, and so spares her membership. She leaves the roster and returns. The authority gives her back what she had, with the phone still suspended. The model also suspends her place, since it takes the whole sync for one act, whereas a joiner's appointment is a later one.

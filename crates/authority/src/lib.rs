@@ -129,7 +129,8 @@ impl Authority {
         self.worker = Box::new(worker);
     }
 
-    /// From its next reign on, a device with more grants has them changed in parts. Tests make hubs of a few phones by it.
+    /// From its next reign on, a job or a device with more edges has them changed in parts. Tests make hubs of a few
+    /// phones by it.
     pub fn set_edges_an_entry(&mut self, most: usize) {
         self.edges_an_entry = most;
     }

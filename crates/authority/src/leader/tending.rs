@@ -241,7 +241,8 @@ impl Tending {
         if self.passes_over(state, device) {
             return work.cost += 1;
         }
-        let needs = state.directory.needs(device, now);
+        let needs = state.directory.needs(device, now, |it| self.is_changing(state, it));
+        self.passed_over.extend(needs.awaits_job.then_some(device));
         let is_hurried = needs.renewals > 0 && (needs.is_late || self.awaited.contains(&device));
         work.cost += needs.cost;
         self.unseen.remove(&device);
@@ -269,7 +270,7 @@ impl Tending {
                 continue;
             }
             // The devices at the far ends may have had their turn since.
-            let needs = turn.state.directory.needs(device, now);
+            let needs = turn.state.directory.needs(device, now, |_| false);
             (renewals, work.cost) = (renewals + needs.renewals, work.cost + needs.cost);
             work.follow.push(device);
         }

@@ -621,9 +621,9 @@ impl State {
                 let outdated = directory.count_outdated();
                 directory.outdate_live_grants();
                 directory.reissue_since(outdated);
-                directory.resume_passing_on(lead.time.early);
                 // A relay may have a lost log's bulletin under the present number.
                 roster.new_bulletin(*until);
+                self.resume_remainders(*until);
             }
             Change::RotateSigner { .. }
             | Change::VoidInvites

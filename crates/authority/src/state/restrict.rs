@@ -151,6 +151,18 @@ impl State {
         }
     }
 
+    /// For a restored log that opens at that time.
+    pub(super) fn resume_remainders(&mut self, at: Time) {
+        let order = Order {
+            request: RequestId(Hash::of(&[b"postern/1/resumed-remainder", &at.0.to_be_bytes()]).first_half()),
+            issue: Issue { by: UNKNOWN_OPERATOR, at },
+            reason: "a restore has interrupted a change to a hub's edges".to_owned(),
+            measures: Vec::new(),
+        };
+        self.directory.resume_closing(&order, self.lead.time.early);
+        self.directory.resume_passing_on(self.lead.time.early);
+    }
+
     pub(super) fn work_off_remainder(&mut self) {
         let Some(Remainder { work, grants, now, .. }) = self.directory.remainders.take_part() else { return };
         match work {

@@ -80,6 +80,8 @@ pub(crate) struct Rig {
     pub stuck: bool,
     pub applied: Vec<Command>,
     pub effort: Effort,
+    /// If present, it gets the first relay as it is after each step that may have changed what that hands over.
+    pub glimpses: Option<Vec<(BootTime, Relay)>>,
     pub nodes: Vec<Contact>,
     /// Of the nodes that answer the leader.
     pub node_keys: Vec<SigningKey>,
@@ -134,6 +136,7 @@ impl Rig {
             stuck: false,
             applied: Vec::new(),
             effort: Effort::default(),
+            glimpses: None,
             nodes: genesis.authorities.clone(),
             node_keys: node_keys.into(),
             genesis,
@@ -286,6 +289,7 @@ impl Rig {
     pub(crate) fn step(&mut self) {
         self.now = self.now + HOP;
         (0..self.relays.len()).for_each(|relay| self.step_relay(relay));
+        self.take_glimpse();
         let started = Instant::now();
         for node in &self.genesis.authorities {
             let reading = Time(self.true_time().0.saturating_add_signed(self.wall_skew_ms));
@@ -303,6 +307,14 @@ impl Rig {
         self.effort.total += started.elapsed();
         self.effort.longest_turn = self.effort.longest_turn.max(started.elapsed());
         self.countersign();
+    }
+
+    fn take_glimpse(&mut self) {
+        let Some((glimpses, relay)) = self.glimpses.as_mut().zip(self.relays.first()) else { return };
+        let papers = |it: &Relay| (it.revocations.len(), it.editions.len(), it.leased_at.is_some());
+        if glimpses.last().is_none_or(|(_, last)| papers(last) != papers(relay)) {
+            glimpses.push((self.now, relay.clone()));
+        }
     }
 
     fn countersign(&mut self) {

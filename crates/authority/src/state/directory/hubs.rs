@@ -15,7 +15,8 @@ use std::collections::VecDeque;
 use postern_wire::{RequestId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{DeviceIndex, Directory, Grant, GrantIndex, Item};
+use super::rules::Shift;
+use super::{DeviceIndex, Directory, Grant, GrantIndex, Item, Outlook};
 use crate::state::revocations::Order;
 
 /// A part takes so much less than an entry may, so that a revocation behind it hardly waits, here or at a relay.
@@ -65,6 +66,11 @@ impl Remainders {
         self.all.is_empty()
     }
 
+    /// What one part of a job may look at: edges and memberships, beside those of its largest device.
+    pub(crate) fn cost_a_part(&self) -> usize {
+        self.edges_an_entry.unwrap_or(usize::MAX)
+    }
+
     pub(super) fn is_too_many(&self, edges: usize) -> bool {
         self.edges_an_entry.is_some_and(|most| edges > most)
     }
@@ -99,6 +105,11 @@ impl Directory {
         self.remainders.is_too_many(self.grants.count_of_line(self.devices[device].line))
     }
 
+    /// By their lines.
+    pub(super) fn hubs(&self) -> impl Iterator<Item = DeviceIndex> {
+        self.grants.counts_by_line().filter(|it| self.remainders.is_too_many(it.1)).map(|it| it.0)
+    }
+
     pub(crate) fn has_remainder(&self, device: DeviceIndex) -> bool {
         self.remainders.iter().any(|it| it.hubs.contains(&self.devices[device].line))
     }
@@ -125,9 +136,8 @@ impl Directory {
         if !self.is_tended_from_afar(device) {
             return self.edges().grants_of_name(device).collect();
         }
-        let hubs = self.grants.counts_by_line().filter(|it| self.remainders.is_too_many(it.1)).map(|it| it.0);
         let leads = self.missions.filled().flat_map(|it| &self.missions.members(it).leads);
-        let mut others = Vec::from_iter(hubs.chain(leads.map(|it| self.devices[*it].line)));
+        let mut others = Vec::from_iter(self.hubs().chain(leads.map(|it| self.devices[*it].line)));
         others.sort_unstable();
         others.dedup();
         let edges = others.into_iter().flat_map(|other| [(device, other), (other, device)]);
@@ -150,6 +160,19 @@ impl Directory {
             grants,
             now,
         });
+    }
+
+    /// After a restore. Relays give a hub's leaving or its narrower rule back, but which edges were yet to close was only
+    /// in the log.
+    pub(in crate::state) fn resume_closing(&mut self, order: &Order, now: Time) {
+        for hub in Vec::from_iter(self.hubs()) {
+            let is_due = |it: &GrantIndex| {
+                matches!(Outlook::PRESENT.shift(self, *it, now), Some(Shift::Hold | Shift::Limit(_)))
+            };
+            let grants = self.edges().grants_of_name(hub).filter(is_due).collect();
+            let work = Work::Review { order: order.clone(), is_only_review: true };
+            self.remainders.add(Remainder { hubs: vec![hub], work, grants, now });
+        }
     }
 
     pub(in crate::state) fn reissue_part(&mut self, grants: &[GrantIndex], outdated_at: u64) {

@@ -146,8 +146,7 @@ impl Directory {
 
     /// After a restore. Relays give a hub's new card back, but what that phone was yet to be given was only in the log.
     pub(in crate::state) fn resume_passing_on(&mut self, now: Time) {
-        let hubs = self.grants.counts_by_line().filter(|it| self.remainders.is_too_many(it.1)).map(|it| it.0);
-        for hub in Vec::from_iter(hubs) {
+        for hub in Vec::from_iter(self.hubs()) {
             let grants = self.edges().grants_of_name(hub).filter(|it| self.is_stranded(*it, now)).collect();
             self.remainders.add(Remainder { hubs: vec![hub], work: Work::PassOn, grants, now });
         }

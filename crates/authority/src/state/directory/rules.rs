@@ -30,11 +30,14 @@ impl Permit {
 }
 
 /// What the rules ask for on one device's edges.
+#[derive(Default)]
 pub(crate) struct Needs {
     /// Edges to grant, to renew, and to hold, limit or reopen now.
     pub missing: usize,
     pub renewals: usize,
     pub shifts: usize,
+    /// Whether further ones are left to a job.
+    pub awaits_job: bool,
     /// Whether a renewal has waited for half the time that it had.
     pub is_late: bool,
     /// When the next renewal or hold is due, or late.
@@ -261,8 +264,14 @@ pub(super) struct RuledEdge {
 }
 
 impl Directory {
-    pub(crate) fn needs(&self, device: DeviceIndex, now: Time) -> Needs {
-        let mut needs = Needs { missing: 0, renewals: 0, shifts: 0, is_late: false, next: None, cost: 1 };
+    /// `is_changing` says of a name whether a job in parts has yet to decide its edges.
+    pub(crate) fn needs(
+        &self,
+        device: DeviceIndex,
+        now: Time,
+        is_changing: impl Fn(DeviceIndex) -> bool,
+    ) -> Needs {
+        let mut needs = Needs { cost: 1, ..Needs::default() };
         let mut soonest = NEVER;
         for RuledEdge { known, due, next, .. } in self.ruled_edges(device, now) {
             needs.missing += usize::from(due.is_some() && known.is_none());
@@ -275,10 +284,12 @@ impl Directory {
             !(self.has_remainder(self.grants[*it].sender) || self.has_remainder(self.grants[*it].recipient))
         };
         for grant in self.tended_grants(device).into_iter().filter(is_settled) {
+            let Grant { sender, recipient, .. } = self.grants[grant];
             needs.cost += 1;
             match Outlook::PRESENT.shift(self, grant, now) {
-                Some(Shift::Hold | Shift::Limit(_) | Shift::Reopen) => needs.shifts += 1,
                 Some(Shift::HoldAt(due)) => soonest = soonest.min(due),
+                Some(_) if is_changing(sender) || is_changing(recipient) => needs.awaits_job = true,
+                Some(Shift::Hold | Shift::Limit(_) | Shift::Reopen) => needs.shifts += 1,
                 None => {}
             }
         }

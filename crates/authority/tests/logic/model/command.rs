@@ -115,7 +115,7 @@ impl Turn {
 }
 
 impl Command {
-    fn changes_permissions(&self) -> bool {
+    pub(super) fn changes_permissions(&self) -> bool {
         use Command::*;
         let is_about_edges = matches!(self, Grant { .. } | Renew { .. } | Restrict(..) | Release { .. });
         is_about_edges

@@ -6,9 +6,11 @@ use postern_gate::{Acquaintance, Gate, Stamp, Terms, Verdict};
 use postern_wire::{DeviceId, GrantId, MissionTag, Time, pb};
 
 use super::command::{MISSIONS, Step};
+use super::interruptions::Glimpse;
 use super::network::Network;
 use super::rules::{Fate, Model, PhoneId};
 use super::{Agreement, agree};
+use crate::relay::Relay;
 
 #[derive(Clone)]
 struct Bundle {
@@ -30,6 +32,27 @@ struct Custodian {
     terms: BTreeMap<GrantId, (Terms, pb::Grant)>,
 }
 
+impl Custodian {
+    fn of(relay: &Relay) -> Self {
+        let partitions = relay.partitions();
+        let kept =
+            relay.grants.iter().filter(|(_, (_, grant))| partitions.contains(&grant.recipient_partition));
+        Self {
+            gate: relay.gate(),
+            terms: kept.map(|(id, (_, grant))| (*id, (terms(*id, grant), grant.clone()))).collect(),
+        }
+    }
+}
+
+fn fate_of(verdict: &Verdict) -> Fate {
+    match verdict {
+        Verdict::Release(_) => Fate::Collected,
+        Verdict::Notice(_) => Fate::Notice,
+        Verdict::Wait(_) => Fate::Kept,
+        Verdict::Refuse(_) => Fate::Destroyed,
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Mailboxes {
     /// Every bundle that has been accepted. None is ever collected, so each is judged after every command until it expires.
@@ -41,7 +64,7 @@ pub(super) struct Mailboxes {
 impl Mailboxes {
     /// Sends on every edge that a gate admits, and compares every verdict with the model's.
     pub(super) fn judge(&mut self, network: &Network, model: &mut Model, step: Step) -> Agreement {
-        let custodians = custodians(network);
+        let custodians = Vec::from_iter(network.rig().relays.iter().map(Custodian::of));
         self.check_earlier_editions(&custodians)?;
         self.bundles.retain(|bundle| model.today < bundle.day + VALIDITY_DAYS);
         self.send(&custodians, network, model, step)?;
@@ -51,13 +74,7 @@ impl Mailboxes {
             for Custodian { gate, terms } in &custodians {
                 let Some((terms, _)) = terms.get(grant) else { continue };
                 let verdict = gate.check(network.rig().now, terms, *stamp);
-                let fate = match verdict {
-                    Verdict::Release(_) => Fate::Collected,
-                    Verdict::Notice(_) => Fate::Notice,
-                    Verdict::Wait(_) => Fate::Kept,
-                    Verdict::Refuse(_) => Fate::Destroyed,
-                };
-                agree(fate, due, || {
+                agree(fate_of(&verdict), due, || {
                     format!("what {from:?} sent to {to:?} after step {sent} gets {verdict:?}")
                 })?;
                 asked += 1;
@@ -72,6 +89,33 @@ impl Mailboxes {
         }
         let expected = model.open_edges().map(|(ends, day)| (ends, network.day(day))).collect();
         agree(open, expected, || "other edges are open than should be, or for longer or shorter".into())
+    }
+
+    /// Half of a command may keep any bundle waiting. It does nothing else that neither the state before it nor the one
+    /// after it does, and once it has promised anything, it hands over only what the latter does.
+    pub(super) fn judge_half_done(&self, glimpses: &[Glimpse], [before, after]: [&Model; 2]) -> Agreement {
+        for Glimpse { at, relay, is_promised } in glimpses {
+            let Custodian { gate, terms } = Custodian::of(relay);
+            for Bundle { number, grant, from, to, sent, stamp, .. } in &self.bundles {
+                let Some((terms, _)) = terms.get(grant) else { continue };
+                let (verdict, due) =
+                    (gate.check(*at, terms, *stamp), [before, after].map(|it| it.fate(*number)));
+                let is_sound = match fate_of(&verdict) {
+                    Fate::Kept => true,
+                    Fate::Collected if *is_promised => due[1] == Fate::Collected,
+                    Fate::Notice if due[1] == Fate::Destroyed => true,
+                    // A leaver's edge that is yet to be held skips her orders, as one that stays open does.
+                    Fate::Notice if stamp.mission.is_some() && due[1] == Fate::Kept => true,
+                    fate => due.contains(&fate),
+                };
+                agree(is_sound, true, || {
+                    format!(
+                        "half way from {due:?}, with promise {is_promised}, what {from:?} sent to {to:?} after step {sent} gets {verdict:?}"
+                    )
+                })?;
+            }
+        }
+        Ok(())
     }
 
     fn check_earlier_editions(&mut self, custodians: &[Custodian]) -> Agreement {
@@ -150,19 +194,6 @@ pub(super) fn granted_phones(network: &Network) -> BTreeSet<(PhoneId, PhoneId)> 
     let grants = network.rig().relays.iter().flat_map(|relay| &relay.grants);
     let all = grants.map(|(id, (_, grant))| terms(*id, grant)).filter(|it| it.not_after > Time(0));
     all.map(|it| (network.phone(it.sender), network.phone(it.recipient))).collect()
-}
-
-fn custodians(network: &Network) -> Vec<Custodian> {
-    let custodians = network.rig().relays.iter().map(|relay| {
-        let partitions = relay.partitions();
-        let kept =
-            relay.grants.iter().filter(|(_, (_, grant))| partitions.contains(&grant.recipient_partition));
-        Custodian {
-            gate: relay.gate(),
-            terms: kept.map(|(id, (_, grant))| (*id, (terms(*id, grant), grant.clone()))).collect(),
-        }
-    });
-    custodians.collect()
 }
 
 pub(crate) fn terms(id: GrantId, grant: &pb::Grant) -> Terms {

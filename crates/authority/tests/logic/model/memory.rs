@@ -28,7 +28,8 @@ impl Memory {
         relays.sort_by(|a, b| a.0.cmp(&b.0));
         let paging = Paging { limit: Some(1_000), ..Default::default() };
         let mut audit = ask!(rig, Request::Audit(AuditQuery { paging, ..Default::default() }) => Audit).items;
-        audit.retain(|entry| !entry.operator.starts_with('('));
+        // A revocation whose entry never reached a relay stands in for that, and names only an operator whom the backup has.
+        audit.retain(|entry| !entry.operator.starts_with('(') && entry.action != "revocation");
         let audit = audit.into_iter().map(|line| line.entry).collect();
         let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
         let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;

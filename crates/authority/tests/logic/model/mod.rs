@@ -1,17 +1,20 @@
 //! Plays random operators' commands on the real authority and on a model of what becomes of each accepted bundle,
 //! and checks that no restore changes what the authority remembers. In *eventful* seeds commands also overlap, are repeated
 //! while a relay is silent, and days pass with the authority down.
+//! With `interruptions`, commands run in tiny parts and are broken off between two.
 //! `POSTERN_MODEL_SEEDS=FROM..TO` sets the seeds.
 
 mod command;
 mod filled;
 mod gates;
+mod interruptions;
 mod memory;
 mod missions;
 mod month;
 mod network;
 mod rules;
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -22,6 +25,7 @@ use rayon::prelude::*;
 use command::{Command, Dice, Edges, FIRST, LIMITED, Name, Selector, Step, Turn};
 use gates::Mailboxes;
 pub(crate) use gates::terms;
+use interruptions::Interruptions;
 use network::Network;
 use rules::{Model, Refusal};
 
@@ -125,6 +129,11 @@ fn play_on(mut network: Network, mut dice: Dice, story: &mut String) {
         *story += &format!("\n{step:3} {turn:?}");
         let answers = network.play(&turn);
         *story += &format!(": {:?}", Vec::from_iter(answers.iter().map(Result::is_ok)));
+        let mut glimpses = Vec::new();
+        if let Some(interruptions) = &mut network.interruptions {
+            *story += &std::mem::take(&mut interruptions.story);
+            glimpses.append(&mut interruptions.glimpses);
+        }
         let act = |operator, command, at: usize| (operator, command, &answers[at]);
         let orders = match &turn {
             Turn::Alone(operator, command) => vec![vec![(act(*operator, command, 0), step)]],
@@ -140,7 +149,11 @@ fn play_on(mut network: Network, mut dice: Dice, story: &mut String) {
         };
         step += turn.steps();
         let outcome = |(mut history, order): (History, &Vec<(Act, Step)>)| {
+            let before = (!glimpses.is_empty()).then(|| history.model.clone());
             order.iter().try_for_each(|(act, step)| history.follow(*act, *step, network.preview.as_ref()))?;
+            before
+                .iter()
+                .try_for_each(|it| history.mailboxes.judge_half_done(&glimpses, [it, &history.model]))?;
             if let Turn::Overlapping(_) = turn {
                 let (granted, since) = (gates::granted_phones(&network), step - turn.steps());
                 granted.iter().for_each(|(from, to)| history.model.note_unused_grant(*from, *to, since));
@@ -153,7 +166,7 @@ fn play_on(mut network: Network, mut dice: Dice, story: &mut String) {
         assert!(
             !agreeing.is_empty(),
             "{}",
-            Vec::from_iter(others.into_iter().filter_map(Result::err)).join("\n")
+            Vec::from_iter(BTreeSet::from_iter(others.into_iter().filter_map(Result::err))).join("\n")
         );
         histories = agreeing.into_iter().flatten().collect();
     }
@@ -186,6 +199,18 @@ fn random_commands_end_the_same_where_hubs_edges_change_in_parts() {
         let dice = if seed % 3 == 0 { Dice::new(seed).with_doubts() } else { Dice::eventful(seed) };
         play_on(Network::new(seed, dice.is_eventful(), true), dice, story)
     });
+}
+
+fn play_interrupted(seed: u64, story: &mut String) {
+    let dice = if seed.is_multiple_of(3) { Dice::new(seed).with_doubts() } else { Dice::eventful(seed) };
+    let mut network = Network::new(seed, dice.is_eventful(), true);
+    network.interruptions = Some(Interruptions::new(seed));
+    play_on(network, dice, story)
+}
+
+#[test]
+fn random_commands_that_are_broken_off_between_parts_leak_nothing_and_end_the_same() {
+    play_range(seeds(0..24), play_interrupted);
 }
 
 #[test]
@@ -259,6 +284,7 @@ fn play_range(seeds: Range<u64>, play: fn(u64, &mut String)) {
     };
     let failures: Vec<_> = seeds.clone().into_par_iter().filter_map(failure).collect();
     if let Some((_, shortest)) = failures.iter().min() {
+        failures.iter().for_each(|(_, story)| println!("{story}\n"));
         let all: Vec<_> = failures.iter().filter_map(|(_, story)| story.split(':').next()).collect();
         panic!("of the seeds {seeds:?}, these disagree: {}. The shortest is {shortest}", all.join(", "));
     }

@@ -10,6 +10,7 @@ use postern_wire::{DeviceId, Entropy, MissionTag, PublicKey, RequestId, SigningK
 use super::command::{
     Command, Edges, Ends, FIRST, LIMITED, MISSIONS, Mishap, Name, OPERATORS, Selector, Turn,
 };
+use super::interruptions::Interruptions;
 use super::memory::Memory;
 use super::rules::PhoneId;
 use crate::relay::Relay;
@@ -32,6 +33,8 @@ pub(super) struct Network {
     unjoined: Vec<String>,
     /// What the last command said it would do to edges, if it says that.
     pub preview: Option<EdgesChanged>,
+    /// If present, commands are also broken off, or begin amid each other.
+    pub interruptions: Option<Interruptions>,
 }
 
 impl Network {
@@ -58,6 +61,7 @@ impl Network {
             joins_phones,
             unjoined: Vec::new(),
             preview: None,
+            interruptions: None,
         };
         for (name, role) in &OPERATORS[1..] {
             network.carry_out(OPERATORS[0].0, &Command::SetRole(name, *role)).unwrap();
@@ -123,11 +127,18 @@ impl Network {
     }
 
     fn overlap(&mut self, commands: &[Command; 2]) -> Vec<Result<(), Error>> {
-        self.rig.stuck = true;
+        // Nobody would be told of a joiner's first phone if that were replaced at once.
+        let has_phone = |name| self.phones.values().any(|it| it.0 == name);
+        let replaces_joiner =
+            matches!(commands[1], Command::Replace(it) | Command::ReplaceBroken(it) if !has_phone(it));
+        self.rig.stuck = self.interruptions.is_none() || replaces_joiner;
         let sent = commands.each_ref().map(|command| {
             let (request, named) = self.request(command);
             let link = self.rig.send(self.keys[FIRST], request);
-            self.rig.run(Duration::from_millis(300));
+            match &mut self.interruptions {
+                Some(interruptions) => interruptions.let_run(&mut self.rig),
+                None => self.rig.run(Duration::from_millis(300)),
+            }
             (link, named)
         });
         self.rig.stuck = false;
@@ -264,6 +275,7 @@ impl Network {
                     request,
                     devices,
                     before,
+                    clocks_were_right: self.has_restarts(),
                     ..Default::default()
                 })
             }
@@ -303,11 +315,36 @@ impl Network {
             }
             _ => None,
         };
-        let answer = self.rig.ask_as(key, request);
+        let is_interrupted =
+            command.changes_permissions() && self.interruptions.as_mut().is_some_and(Interruptions::strikes);
+        let answer =
+            if is_interrupted { self.ask_twice(key, request) } else { self.rig.ask_as(key, request) };
         if let Some(refusal) = foreseen {
             assert_eq!(refusal.as_ref(), answer.as_ref().err(), "the preview is not what is done");
         }
         self.take_answer(answer, named)
+    }
+
+    /// The first try is broken off.
+    fn ask_twice(&mut self, key: PublicKey, request: Request) -> Result<Response, Error> {
+        let mut interruptions = self.interruptions.take().expect("only these break a try off");
+        // One that would be refused may be a slip for anything, and stops all deliveries.
+        let may_be_kept = self.preview.is_some();
+        interruptions.break_off(&mut self.rig, (key, &request), &self.backups, may_be_kept);
+        self.await_hearing();
+        self.rotate_key_if_advised();
+        let mut answer = self.rig.ask_as(key, request.clone());
+        // A restore can bring back a move's leaving without its joining. The repeat says that the device is not there.
+        if let Request::ChangeMembers(change @ ChangeMembers { join: Some(_), .. }) = request
+            && self.preview.is_some()
+            && answer.as_ref().is_err_and(|it| it.message.contains("is not in mission"))
+        {
+            answer = self.rig.ask(Request::ChangeMembers(ChangeMembers { leave: None, ..change }));
+        }
+        interruptions.note_answer(&mut self.rig, key, answer.as_ref().ok().and_then(revocation_in));
+        self.interruptions = Some(interruptions);
+        self.try_invites();
+        answer
     }
 
     fn take_answer(&mut self, answer: Result<Response, Error>, named: Vec<Name>) -> Result<(), Error> {
@@ -347,10 +384,16 @@ impl Network {
                 Selector::IssuedBy { operator, since } => {
                     selection.issued_by = Some(operator.into());
                     selection.since = since.map(|step| self.moments[step]);
+                    selection.clocks_were_right = self.has_restarts();
                 }
             }
         }
         selection
+    }
+
+    /// Of every machine. A time that an operator gives is then moved back, unless she vouches for the clocks.
+    fn has_restarts(&self) -> bool {
+        self.interruptions.is_some()
     }
 
     fn learn_phone(&mut self, name: Name) {
@@ -433,13 +476,21 @@ impl Network {
                 return self.rig.relays[relay % relays].wipe();
             }
         }
-        // This waits for the hearing. After it, the runbook has an admin do what `status` asks for.
-        self.rig.ask(Request::WhoAmI).unwrap();
+        self.await_hearing();
         assert_eq!(Memory::of(&mut self.rig), before);
+        self.rotate_key_if_advised();
+        self.try_invites();
+    }
+
+    fn await_hearing(&mut self) {
+        self.rig.ask(Request::WhoAmI).unwrap();
+    }
+
+    /// After a restore, the runbook has an admin do what `status` asks for.
+    fn rotate_key_if_advised(&mut self) {
         if self.rig.advice().is_some_and(|command| command.contains("rotate-key")) {
             self.rotate_key(self.rig.operator, false).unwrap();
         }
-        self.try_invites();
     }
 
     fn settle(&mut self) {

@@ -250,6 +250,44 @@ fn a_restore_in_the_middle_of_a_replacement_loses_no_explicit_edge() {
     assert_eq!(open, PHONES, "restore-1521");
 }
 
+/// restore-1524.
+#[test]
+fn a_restore_in_the_middle_of_a_leaving_leaves_no_edge_open_behind_a_kept_request_or_a_repeat() {
+    let endings = [leaving(), regroup("desk", None, Some(("everyone", false)))];
+    for (ending, is_kept) in endings.into_iter().flat_map(|it| [(it.clone(), true), (it, false)]) {
+        let mut rig = star_with_hubs_above(4);
+        let reports = Vec::from_iter(phones().iter().map(|from| rig.mail(from, "desk")));
+        let (backup, desk) = (rig.backup(), rig.show("desk").device.id);
+        let revision = |rig: &Rig| rig.relays[0].cards[&desk].1.revision;
+        let before = revision(&rig);
+        begin(&mut rig, ending.clone());
+        while revision(&rig) == before || count(&rig, MeasureKind::HoldGrant) == 0 {
+            rig.step();
+        }
+        assert!(rig.authority.has_remainders());
+        rig.now = rig.now + seconds(60);
+        rig.relays.iter_mut().for_each(|relay| relay.restart());
+        rig.take_over(Some(&backup));
+        if is_kept {
+            rig.keep(rig.operator, &ending);
+        } else if let Response::MembersChanged(done) = rig.ask(ending).unwrap() {
+            done.revocation.into_iter().for_each(|it| _ = rig.await_commit(it));
+            assert_eq!(count(&rig, MeasureKind::HoldGrant), 2 * PHONES, "the repeat has not waited");
+        }
+        rig.glimpses = Some(Vec::new());
+        rig.run(seconds(15));
+        for (at, relay) in rig.glimpses.take().unwrap() {
+            let gate = relay.gate();
+            let verdict =
+                |it: &Mail| gate.check(at, &terms(it.grant, &relay.grants[&it.grant].1), it.stamp());
+            assert!(!reports.iter().map(verdict).any(is_release), "restore-1524");
+        }
+        // Tending closes so few edges in one entry, and so before the first lease. It would not close a fleet's.
+        assert_eq!(count(&rig, MeasureKind::SuspendGrant) > 0, is_kept, "the kept request has held nothing");
+        assert!(open_edges(&mut rig) == 0 && !rig.has_problem("mail_held"));
+    }
+}
+
 /// restore-1522. Without `hq`, Ben has no open edge at all.
 #[test]
 fn a_member_who_returns_reopens_no_edge_to_one_whose_leaving_is_held_up() {

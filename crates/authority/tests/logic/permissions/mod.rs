@@ -153,12 +153,7 @@ impl Rig {
     }
 
     fn verdicts<T>(&self, mail: Mail, read: impl Fn(Verdict) -> T) -> Vec<T> {
-        let stamp = Stamp {
-            expires_at: Time(u64::MAX),
-            received_at: mail.received_at,
-            mission: mail.mission,
-            untagged_at: mail.untagged_at,
-        };
+        let stamp = mail.stamp();
         let relays = self.relays.iter().filter(|relay| !relay.silent);
         relays
             .map(|it| read(it.gate().check(self.now, &terms(mail.grant, &it.grants[&mail.grant].1), stamp)))
@@ -184,4 +179,11 @@ struct Mail {
     received_at: Time,
     mission: Option<MissionTag>,
     untagged_at: Option<Time>,
+}
+
+impl Mail {
+    fn stamp(self) -> Stamp {
+        let Self { received_at, mission, untagged_at, .. } = self;
+        Stamp { expires_at: Time(u64::MAX), received_at, mission, untagged_at }
+    }
 }

@@ -10,7 +10,6 @@ use postern_wire::pb::PersonDossier;
 use postern_wire::pb::author_dossier::Of;
 use postern_wire::{Hash, RequestId, pb};
 
-use super::missions::parts::COST_A_PART;
 use super::missions::rearrange;
 use super::missions::rule_parts::RuleParts;
 use super::restrict::selection::{Selected, Subject};
@@ -217,7 +216,8 @@ impl Job for Restricting {
         }
         call.so_far.lane.iter_mut().for_each(|place| place.is_regrouping = true);
         let (edges, missions) = (
-            self.edges.split_off(self.edges.len().saturating_sub(COST_A_PART)),
+            self.edges
+                .split_off(self.edges.len().saturating_sub(call.state().directory.remainders.cost_a_part())),
             self.missions.next_part(call),
         );
         let [other, own] = ids_of_part(self.request, count_parts(state, self.request));

@@ -23,9 +23,6 @@ use crate::leader::admin::session::job::{Job, Logged};
 use crate::leader::admin::session::remainders::Concern;
 use crate::state::{Change, DeviceIndex, Outlook, Part, ROSTER, Rearrangement, State, Verb};
 
-/// Edges and memberships, beside those of the part's largest device. An ordinary day of 40,000 devices has fewer.
-pub(crate) const COST_A_PART: usize = 32_768;
-
 pub(crate) struct Parts {
     left: VecDeque<Regrouping>,
     action: Verb,
@@ -126,7 +123,7 @@ impl Parts {
         let fits = |it: &&Regrouping| {
             let cost = 1 + it.parts.len() + state.directory.edges().grants_of_name(it.device).count();
             (sum, largest) = (sum + cost, cost.max(largest));
-            sum - largest <= COST_A_PART
+            sum - largest <= state.directory.remainders.cost_a_part()
         };
         self.left.iter().take_while(fits).count()
     }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use postern_admin::{Error, Fill};
 use postern_names::Looks;
 
-use super::parts::COST_A_PART;
 use super::rearrange;
 use crate::leader::admin::session::call::Call;
 use crate::leader::admin::session::check;
@@ -64,7 +63,7 @@ impl RuleParts {
 
     pub(crate) fn next_part(&mut self, call: &mut Call) -> Rearrangement {
         let (state, directory, mut only, mut cost) = (call.state(), &call.state().directory, Vec::new(), 0);
-        while cost < COST_A_PART
+        while cost < directory.remainders.cost_a_part()
             && let Some(member) = self.members.pop()
         {
             let memberships = directory.missions().memberships(member).len();
