@@ -206,6 +206,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1340 | closed | [five needless waits that one seed of each course had hidden](custody-1340-waits-that-one-seed-hid.md) | `incident::no_course_of_faults_that_forces_no_wait_costs_a_phone_over_a_moment` |
 | custody-1380 | **open** | [in the incident, phones wait for a relay that has just inherited their mailboxes (open)](custody-1380-heirs-in-the-incident.md) |  |
 | custody-1381 | **open** | [on one machine, the incident has a tail of seconds late in its minute (open)](custody-1381-a-late-tail-on-one-machine.md) |  |
+| custody-1601 | closed | [a new custodian kept a phone waiting, with no word](custody-1601-newcomer-keeps-a-phone-waiting.md) | `a_newcomer_that_may_hand_nothing_over_yet_tells_the_phone_that_it_is_delayed` |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |

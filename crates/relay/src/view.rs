@@ -81,7 +81,7 @@ impl View<'_> {
     }
 
     /// Until a custodian's epoch has taken effect, some relay may compare copies without knowing of it.
-    fn is_in_effect(self, partition: Partition, relay: RelayId) -> bool {
+    pub(crate) fn is_in_effect(self, partition: Partition, relay: RelayId) -> bool {
         self.layout.custodian(partition, relay).is_some_and(|it| it.since <= self.effective_epoch())
     }
 

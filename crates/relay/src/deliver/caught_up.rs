@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use postern_wire::FrameBudget;
-use postern_wire::limits::PARTIALS_MAX;
+use postern_wire::limits::{CHECKPOINT_INTERVAL, PARTIALS_MAX};
 use postern_wire::pb::to_device::Kind as ToDevice;
 use postern_wire::pb::{self, Reason};
 use postern_wire::{BootTime, BundleId, DeviceId, GrantId, IdSet, LinkId, Partition, RelayId, WireError};
@@ -312,7 +312,7 @@ impl Delivering<'_> {
         if !self.compare(link, (device, partition), request, stream)? {
             return Ok(None);
         }
-        self.finish_writing(partition, request, stream)
+        self.finish_writing((device, partition), request, stream)
     }
 
     fn check_gate(&self, device: DeviceId) -> Result<(), Reason> {
@@ -392,7 +392,7 @@ impl Delivering<'_> {
     /// Returns what is held, at the moment when the last that is owed has been written.
     fn finish_writing(
         &self,
-        partition: Partition,
+        mailbox @ (_, partition): (DeviceId, Partition),
         request: &mut Request,
         stream: &mut Stream,
     ) -> Result<Option<Vec<pb::Held>>, Reason> {
@@ -403,6 +403,7 @@ impl Delivering<'_> {
                 (request.progress, request.retry_delay) = (Progress::Met, RETRY_DELAY_MIN);
                 Ok(Some(held))
             }
+            Ok(false) if self.awaits_own_epoch(mailbox, request, stream) => Err(Reason::NotWhole),
             Err(reason @ (Reason::UpdateNeeded | Reason::TimeUncertain)) => Err(reason),
             // Mail is flowing, and word of a delay would send the device to another custodian.
             Err(Reason::Busy) if stream.care.puts_lasting_first() => Ok(None),
@@ -414,6 +415,19 @@ impl Delivering<'_> {
             Err(reason) if self.view.now - request.asked_at >= DOUBT_PATIENCE => Err(reason),
             _ => Ok(None),
         }
+    }
+
+    /// Whether the next bundle waits for a clearance that a newcomer cannot get before its epoch takes effect. That
+    /// mostly comes with the next checkpoint, but takes 10 s after an election if any relay is silent.
+    fn awaits_own_epoch(
+        &self,
+        (device, partition): (DeviceId, Partition),
+        request: &Request,
+        stream: &Stream,
+    ) -> bool {
+        self.view.now - request.asked_at >= CHECKPOINT_INTERVAL
+            && !self.view.is_in_effect(partition, self.view.own)
+            && stream.uncleared(self.evidence.cleared_until(self.view, device, partition)).is_some()
     }
 
     /// Whether a grant that had lapsed may have been renewed before the device asked. Only a checkpoint from after that

@@ -468,7 +468,7 @@ impl Stream {
     }
 
     /// When the next bundle was queued, if that is not cleared yet.
-    fn uncleared(&self, cleared_until: Time) -> Option<Time> {
+    pub(super) fn uncleared(&self, cleared_until: Time) -> Option<Time> {
         self.reading.first()?.queued_after.filter(|queued| *queued >= cleared_until)
     }
 

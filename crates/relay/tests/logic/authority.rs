@@ -110,6 +110,8 @@ pub(crate) struct Authority {
     pub first_is_heir: bool,
     /// And in so many before the last.
     pub further_inherited: usize,
+    /// The placement's epoch has yet to take effect.
+    pub is_epoch_pending: bool,
     /// How many of the three nodes do not sign for it.
     pub missing_nodes: usize,
     /// Its placement is the true one, which they have all signed.
@@ -283,7 +285,7 @@ impl Authority {
             revocation: self.revocations.len() as u64,
             revocation_hash: self.revocation_hash().to_bytes(),
             placement_epoch: if self.hides_placement || self.has_epoch_zero { 0 } else { epoch },
-            effective_epoch: epoch,
+            effective_epoch: epoch - u64::from(self.is_epoch_pending),
             directory: 14,
             nonce_root: nonce_root.to_bytes(),
             ..Default::default()

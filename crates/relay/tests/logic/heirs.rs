@@ -1,9 +1,10 @@
 //! Relay 0 is an heir that rests, and so lacks all that came before it.
 
 use postern_store::{Config, MemoryDisk};
+use postern_wire::GrantId;
 use postern_wire::pb::from_device::Kind as FromDevice;
 use postern_wire::pb::to_device::Kind as ToDevice;
-use postern_wire::{GrantId, pb};
+use postern_wire::pb::{self, Reason};
 
 use crate::authority::{RECIPIENTS, SENDER};
 use crate::rig::{NEXT_DAY, Rig, START, acknowledge, collect, envelope, is_caught_up, place};
@@ -121,4 +122,28 @@ fn an_heir_rests_while_a_survivor_restarts_but_not_once_that_stays_away() {
     rig.apart = vec![(0, 1), (1, 2)];
     rig.run(1_200);
     assert_eq!(rig.report(0).bundles, 1);
+}
+
+/// custody-1601. After an election, a silent relay keeps a new epoch from taking effect for 10 s.
+#[test]
+fn a_newcomer_that_may_hand_nothing_over_yet_tells_the_phone_that_it_is_delayed() {
+    let mut rig = Rig::cold(MemoryDisk::new(0), Config::tiny());
+    rig.authority.has_dropped_first = true;
+    rig.run(100);
+    send(&mut rig, 1);
+    rig.authority.is_epoch_pending = true;
+    seat_heir(&mut rig);
+    let phone = rig.connect(0, EDGE);
+    rig.send(phone, collect(1));
+    let news = |rig: &mut Rig| {
+        rig.run(100);
+        Vec::from_iter(rig.told(phone).into_iter().filter_map(|frame| match frame {
+            ToDevice::Parcel(_) => Some(None),
+            ToDevice::Verdict(verdict) => Some(Some(verdict.delayed())),
+            _ => None,
+        }))
+    };
+    assert_eq!(news(&mut rig), [Some(Reason::NotWhole)]);
+    rig.authority.is_epoch_pending = false;
+    assert_eq!(news(&mut rig), [None, Some(Reason::Unspecified)]);
 }
