@@ -483,6 +483,18 @@ fn a_sender_that_is_stolen_may_have_given_up_unheard_only_what_was_too_old() {
 }
 
 #[test]
+fn a_restore_may_take_unheard_what_was_too_old_and_never_accepted() {
+    let queued = |expiry| Story::new().fault(39.0, "snapshot", "device:a").queued(40.0, "x", expiry);
+    let undatable = |story: Story| story.line("undatable", 40.5, json!({"id": "x"}));
+    let end =
+        |story: Story| story.sent(41.0, "later", FAR).fault(42.0, "rollback", "device:a").got(43.0, "later");
+    end(undatable(queued(30.0))).passes();
+    end(queued(30.0)).breaks(&["P5"]);
+    end(undatable(queued(90.0))).breaks(&["P5"]);
+    end(undatable(queued(30.0)).line("accepted", 40.6, json!({"id": "x", "to": ["b"]}))).breaks(&["P5"]);
+}
+
+#[test]
 fn only_a_backup_may_call_an_accepted_bundle_in_doubt_and_only_once_it_is_dead() {
     let accepted = json!({"id": "x", "to": ["b"]});
     let story = |expiry, snapshot| {
