@@ -59,7 +59,7 @@ Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-br
 | 400035720 | A bundle came with no notice for an earlier one | The check was wrong. The earlier one was too old to send, so later mail passed it in an outage. Its sender was restored to before it was queued, and so never said `in_doubt`. The check knew that only of an order that a leaving stops. Test: `a_restore_may_take_unheard_what_was_too_old_and_never_accepted` |
 
 **The timer.** The fence acts 500 ms before the timer of an expiry, but only on the relay's tick of 50 ms, and the clocks' drift takes 13 ms more. [The design](../expiry-and-the-timer.md) had always said 450 ms. The promises had rounded that up to 0.5 s, and the simulator let a turn last that long while it forbade the kill. The margin cannot grow, since it, the widest checkpoint and a nonce's wait add up to the 4 s by which a bundle may end early.
-The promise now says 0.4 s, which `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket` holds the relay to. The simulator lets the timer kill a running relay only in a throttled turn that has lasted 420 ms. The first seed was not replayed. In the second, the timer fired 470 ms into a turn. With a throttle of 500 ms in place of the pause in `expiry with bytes queued`, 2 of 150 seeds took that path, and kept every promise.
+The promise now says 0.4 s, which `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket` holds the relay to. The simulator lets the timer of an expiry, and not that of a lease, kill a running relay only in a throttled turn that has lasted 420 ms. The first seed was not replayed. In the second, the timer fired 470 ms into a turn. With a throttle of 500 ms in place of the pause in `expiry with bytes queued`, 2 of 150 seeds took that path, and kept every promise.
 
 ## The month of rosters
 
