@@ -20,6 +20,8 @@ use crate::world::World;
 const EXIT_TIME_MAX: Micros = 900 * MS;
 /// The fence acts half a second before the timer of an expiry, less one of the relay's ticks and the clocks' drift.
 const STALL_SURVIVED: Micros = 420 * MS;
+/// A lease's own timer is set for 9 s, by a clock that may be fast.
+const LEASE_TIMER_AGE_MIN: Micros = 8_800 * MS;
 
 pub(crate) struct RelayHost {
     pub(crate) logic: Option<Relay>,
@@ -237,7 +239,8 @@ impl World {
         if self.relay(host).watched != Some(deadline) {
             return;
         }
-        if self.hosts[host].throttle.stalled_for(self.now()) >= STALL_SURVIVED {
+        let is_for_expiry = self.now() - self.observer.lease_start(host) < LEASE_TIMER_AGE_MIN;
+        if is_for_expiry && self.hosts[host].throttle.stalled_for(self.now()) >= STALL_SURVIVED {
             trace::count("dead-man timer fired in one long turn");
         } else if self.is_running(host) && self.now() > self.hosts[host].resumed_at + 100 * MS {
             return self
