@@ -95,18 +95,17 @@ impl Outbox {
         let mut bytes = vec![0; (batch.bytes as usize).min(PAYLOAD_BYTES_MAX + 1)];
         for _ in 0..batch.count {
             payload::fill(&mut bytes, due, &mut rand::rng());
+            let made = file_bytes.map(|bytes| files::make_up(author.device, bytes, due)).transpose();
+            // Sealing a file can outlast a revocation and a new grant, and the bundle is queued only now.
             let at = clock::now();
             let recipients = mission.as_deref().map_or(Recipients::Names(&to), Recipients::Mission);
             let draft = Draft::new(recipients, &bytes, Expiry::After(valid_for));
             let mut file = None;
-            let sent = file_bytes
-                .map(|bytes| files::make_up(author.device, bytes, due))
-                .transpose()
-                .and_then(|made| {
-                    file = made.as_ref().map(|(it, digest)| (it.id(), *digest));
-                    let files = made.map(|(it, _)| it);
-                    author.device.send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..draft })
-                });
+            let sent = made.and_then(|made| {
+                file = made.as_ref().map(|(it, digest)| (it.id(), *digest));
+                let files = made.map(|(it, _)| it);
+                author.device.send(BootTime::now(), Draft { files: files.as_slice(), urgent, ..draft })
+            });
             // The checker decides whether a revocation accounts for those whom the sender has left out.
             let (expected, mut left_out) = (to.clone(), Vec::new());
             if let (Some(_), Ok(sent)) = (&mission, &sent) {
