@@ -107,3 +107,57 @@ Stores are fuzzed by edits to sound files, so a parser behind a checksum seldom 
 ## Installing
 
 With no WebAssembly target installed, the demo passes from a fresh clone, from the unpacked package and after `cargo install --git`. `./test` builds and starts in that clone. The package lacked `app/README.md`, to which the manual links.
+
+# From 0.6.0 to 0.7.0
+
+All of this ran on one crowded machine, with a load of 140 to 180 on 32 cores. So it shows what is kept, and says nothing of speed.
+
+## The guide's steps under load
+
+The heavy scene `test_upgrade_under_load.py` follows the guide on six relays, and kills each node six times in its first starts. The fleet of 0.6.0 plays `chaos` on 201 devices.
+Beside it, a gateway with a standby gives a mission its orders, two phones answer with files, one sleeps, one leaves, and five are stolen at different steps. Each thief then tries both versions' programs.
+
+| run | the fleet's history | the scene's own phones |
+| --- | --- | --- |
+| 1 | Failed, by our mistake: its orders to everyone also went to the scene's phones, which it does not record | Nothing lost |
+| 2 and 3 | Passed | Stopped by our mistake: they took the notices of stolen senders for losses |
+| 4 | Passed | Nothing lost |
+| 5 | **P2 broken, for 374 handovers on one edge.** See below | Nothing lost |
+| 6 and 7, the scene as it is now | Both versions' checkers pass 53,725 and 53,808 accepted bundles | 155 and 226 orders, 399 and 404 reports, and 133 and 135 files came once, whole and in order. No thief got anything |
+
+**A revocation while the authority is stopped held nothing, if one followed the guide.** A command learns the relays from a leader on 0.7.0, so at that step it knows no keeper but the nodes, and those are all stopped.
+The guide now says to start one node first, which keeps the request. The scene does so, and has the thief try before the repeat.
+
+## A leak that was the driver's
+
+In run 5, an edge was revoked and granted again 243 ms later, while its sender queued files of 6 MB. The ten findings that were printed name two ids, and 374 is about one such file's chunks with its bundle.
+The driver noted the time, then made and sealed the file, and only then queued the bundle. So a bundle that was queued after the revocation, which may go under the new grant, stood in the history as older. The driver was up to 3.5 s behind in that round.
+
+| a send, a revocation 50 ms later, and a new grant after another 240 ms | P2 |
+| --- | --- |
+| 0.6.0 alone, with 240 bundles of 60 KB | Held |
+| 0.6.0 alone, and 0.7.0 alone, with files of 80 MB | Held. No file went |
+| The same with files of 500 MB, which take longer to seal than a new grant has to wait | Broken in both, for every file |
+| 0.7.0 with files of 500 MB, and the time noted after the sealing | Held. The files come |
+
+So it takes no upgrade. Run 5's history was not kept, and this cause is inferred from the match. The present driver notes the time when it queues. That of 0.6.0 cannot be changed, so the scene sends no file on the three edges that `chaos` grants again. Small bundles still race those revocations, and files those of devices.
+
+## What was stored
+
+Samples covered the nodes and phones of all six versions, and the app of 0.5.0. None had a gateway's unconfirmed events, idempotency keys and unsent files, and only a heavy scene opened the app's store of 0.6.0. Three new samples have those, and all opened whole at once.
+In Chromium, the app of 0.6.0 also updated itself with read, unread and unsent mail, and then sent what had waited. As before, the samples of 0.7.0 are left to the next version, which can build it by its commit.
+
+## 0.6.0's own programs
+
+| what | result |
+| --- | --- |
+| Its 1,115 commands and options, by `--help` | All still exist |
+| 38 command lines from its manual, with `--yes` where they ask | All work |
+| Its examples for Python, Node and curl, and the guide's `field.py` | All work. Those for Rust and Kotlin have not changed |
+| Its two OpenAPI descriptions | Nothing is gone but a page's limit of 1,000 events |
+| Its Rust interface and alert rules, by reading the difference | The guide lacked `superseded`, `Draft.latest`, `Bundle.maybe_late`, the consumer of `read_page`, and reloading `alerts.yml` |
+
+## Installing
+
+The demo passes from a fresh clone, from the Debian package and after `cargo install --git`. The last two ran with no checkout in sight. With each, an SOS reached an officer's page in Chromium, the console opened, and a stolen phone got nothing.
+The package was installed on a clean system and over that of 0.6.0, served the app, and was purged. The machine has no running systemd, so each unit's command ran under its user and capabilities, but not in its sandbox. `systemd-analyze verify` passes the units.
