@@ -32,11 +32,14 @@ struct Greeting {
     is_stale: bool,
     /// After a reboot, a phone whose wall clock has been wrong can believe only the answer to its latest nonce.
     is_credible: bool,
+    /// The phone's disk was nearly full, so a reboot may take all that it has learnt from this.
+    may_be_unsaved: bool,
 }
 
 impl Greeting {
-    fn tells_time(&self) -> bool {
-        self.round_trip <= PROMPT_MAX && !self.is_stale && self.is_credible
+    fn tells_time_in(&self, boot: BootId) -> bool {
+        let is_remembered = !self.may_be_unsaved || self.boot == boot;
+        self.round_trip <= PROMPT_MAX && !self.is_stale && self.is_credible && is_remembered
     }
 }
 
@@ -62,7 +65,14 @@ pub(crate) struct Greetings {
 
 impl Greetings {
     /// For a frame that a phone is about to get.
-    pub(crate) fn note_read(&mut self, host: HostId, boot: BootId, link: LinkId, frame: &Bytes, at: Micros) {
+    pub(crate) fn note_read(
+        &mut self,
+        host: HostId,
+        (boot, may_be_unsaved): (BootId, bool),
+        link: LinkId,
+        frame: &Bytes,
+        at: Micros,
+    ) {
         if let Some(exchange) = self.links.get_mut(&link).filter(|it| !it.answers.is_empty())
             && let Some(welcome) = welcome(frame)
             && let Some((asked_at, is_stale)) = exchange.answers.pop_front()
@@ -70,7 +80,8 @@ impl Greetings {
         {
             let is_credible = welcome.proof.is_some() && self.last_asked.get(&host) == Some(&link)
                 || !self.skewed.contains(&host);
-            let greeting = Greeting { at, boot, round_trip: at - asked_at, is_stale, is_credible };
+            let greeting =
+                Greeting { at, boot, round_trip: at - asked_at, is_stale, is_credible, may_be_unsaved };
             self.read.entry(host).or_default().push(greeting);
         }
     }
@@ -136,10 +147,10 @@ fn doubt(
 ) -> Micros {
     let (earlier, later) = greetings.split_at(greetings.partition_point(|it| it.at <= queued_at));
     let last_restore = restores.iter().copied().rfind(|at| *at <= queued_at).unwrap_or(0);
-    let last = earlier.iter().rfind(|it| it.tells_time()).filter(|it| it.at > last_restore);
+    let last = earlier.iter().rfind(|it| it.tells_time_in(boot)).filter(|it| it.at > last_restore);
     // A backup that holds the bundle undated begins anew.
     let began_at = restores.last().map_or(queued_at, |at| queued_at.max(*at));
-    let next = later.iter().find(|it| it.tells_time() && it.at > began_at);
+    let next = later.iter().find(|it| it.tells_time_in(present_boot) && it.at > began_at);
     let has_run_since = last.is_some_and(|it| it.boot == boot);
     if !has_run_since && next.map_or(present_boot, |it| it.boot) != boot {
         return queued_at - last.map_or(0, |it| it.at - it.round_trip);
@@ -164,6 +175,7 @@ mod tests {
             round_trip: 0,
             is_stale: false,
             is_credible: true,
+            may_be_unsaved: false,
         }
     }
 
@@ -182,5 +194,13 @@ mod tests {
         let slow = Greeting { round_trip: 5 * SECOND, ..prompt(60, 2) };
         assert_eq!(seconds(&[prompt(10, 1), slow, prompt(90, 2)], &[]), 5);
         assert_eq!(seconds(&[prompt(10, 1), prompt(55, 2), slow], &[]), 0);
+    }
+
+    #[test]
+    fn a_greeting_on_a_full_disk_counts_only_until_the_next_reboot() {
+        let unsaved = |second, in_boot| Greeting { may_be_unsaved: true, ..prompt(second, in_boot) };
+        assert_eq!(seconds(&[prompt(10, 1), unsaved(60, 2), prompt(90, 3)], &[]), 40);
+        assert_eq!(seconds(&[prompt(10, 1), unsaved(40, 2), prompt(90, 3)], &[]), 0);
+        assert_eq!(doubt(&[prompt(10, 1), unsaved(60, 2)], &[], (50 * SECOND, boot(2)), boot(2)), 0);
     }
 }

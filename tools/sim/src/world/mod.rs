@@ -206,6 +206,7 @@ impl World {
         let host = &mut self.hosts[id];
         trace::enter(true_now, &host.name);
         let now = host.clock.monotonic(true_now);
+        let has_small_disk = matches!(&host.role, Role::Phone(phone) if phone.has_small_disk);
         let Some(node) = host.role.node() else { return };
         for _ in 0..self.dice.one_of([1, 3, 64, 64, 64, 64]) {
             let Some(Reading { link, service, dialled, incoming }) = self.net.read(id) else { break };
@@ -225,7 +226,13 @@ impl World {
                 Incoming::Frame(frame) => {
                     self.observer.read(id, link, service, dialled, &frame, true_now);
                     if dialled && service == Service::Device {
-                        self.observer.greetings.note_read(id, host.clock.boot, link, &frame, true_now);
+                        self.observer.greetings.note_read(
+                            id,
+                            (host.clock.boot, has_small_disk),
+                            link,
+                            &frame,
+                            true_now,
+                        );
                     }
                     node.frame(port, now, link, frame);
                 }
