@@ -483,6 +483,18 @@ fn a_sender_that_is_stolen_may_have_given_up_unheard_only_what_was_too_old() {
 }
 
 #[test]
+fn a_theft_may_leave_untold_an_order_that_a_leaving_has_stopped() {
+    let order =
+        || Story::new().queued(40.0, "x", FAR).line("ordered", 40.0, json!({"id": "x", "mission": "m"}));
+    let left = |story: Story| story.line("leave_asked", 40.5, json!({"device": "b", "mission": "m"}));
+    let thief = json!({"t": 0, "devices": ["a"], "mode": "greedy"});
+    let end =
+        |story: Story| story.sent(41.0, "later", FAR).line("hostile", 42.0, thief.clone()).got(43.0, "later");
+    end(left(order())).passes();
+    end(order()).breaks(&["P5"]);
+}
+
+#[test]
 fn a_restore_may_take_unheard_what_was_too_old_and_never_accepted() {
     let queued = |expiry| Story::new().fault(39.0, "snapshot", "device:a").queued(40.0, "x", expiry);
     let undatable = |story: Story| story.line("undatable", 40.5, json!({"id": "x"}));

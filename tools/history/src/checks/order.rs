@@ -184,15 +184,13 @@ fn held_a_position(edge: &Edge, parcel: &Parcel, at: Micros) -> bool {
         && at < parcel.accepted_at
         && edge.was_brought_back(parcel, parcel.accepted_at)
         && edge.sender.forgot(parcel.refused_at, parcel.accepted_at);
-    // A sender is told that a bundle was too old only once custodians have noted that, and its theft may come first.
     let may_be_too_old =
         edge.context.timeline.undatable.contains_key(&parcel.sent.id) && parcel.sent.expires_at <= at;
-    // Later mail passes that, and an order that a leaving stops. A restore can take either before its sender is told.
-    let is_passed_and_forgotten =
-        (may_be_too_old || edge.may_be_stopped(parcel, at)) && edge.sender.forgot(parcel.sent.at, NEVER);
-    let may_be_refused = parcel.refused_at != NEVER
-        || may_be_too_old && edge.sender.hostile_since.is_some()
-        || is_passed_and_forgotten;
+    // Later mail passes that, and an order that a leaving stops. The sender is told only once custodians have answered,
+    // and its theft or a restore may come first.
+    let may_go_untold = edge.sender.hostile_since.is_some() || edge.sender.forgot(parcel.sent.at, NEVER);
+    let may_be_refused =
+        parcel.refused_at != NEVER || (may_be_too_old || edge.may_be_stopped(parcel, at)) && may_go_untold;
     (parcel.is_accepted() && !is_placed_later || !may_be_refused) && !edge.may_be_purged(parcel, at)
 }
 
