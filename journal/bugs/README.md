@@ -613,6 +613,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1240 | closed | [lookouts take a relay's last open files, and phones are turned away](phone-1240-lookouts-shut-phones-out.md) | [test_lookouts_make_way_for_phones](../../regressions/tests/relays/test_lookouts_make_way_for_phones.py) |
 | phone-1252 | closed | [no room was held for records that a merge carries](phone-1252-no-room-held-for-carried-records.md) | `nor_does_sweeping_the_records_that_a_merge_has_carried` |
 | phone-1600 | closed | [a notice called a joiner no member](phone-1600-notice-calls-a-joiner-no-member.md) | `no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block` |
+| phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
