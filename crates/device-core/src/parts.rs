@@ -65,7 +65,6 @@ impl Parts {
                 entropy,
                 now: clocks.now,
                 counters: Counters::default(),
-                sent_before_start: u64::MAX,
                 events: Events::default(),
                 needs_scrub: true,
                 signs_once_confirmed: false,
@@ -94,7 +93,6 @@ impl Parts {
             migrated => migrated?,
         }
         parts.renew_spare_keys();
-        parts.tx.sent_before_start = parts.tx.counters.sent;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
     }
