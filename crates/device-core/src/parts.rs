@@ -65,6 +65,7 @@ impl Parts {
                 entropy,
                 now: clocks.now,
                 counters: Counters::default(),
+                sent_before_start: u64::MAX,
                 events: Events::default(),
                 needs_scrub: true,
                 signs_once_confirmed: false,
@@ -93,6 +94,7 @@ impl Parts {
             migrated => migrated?,
         }
         parts.renew_spare_keys();
+        parts.tx.sent_before_start = parts.tx.counters.sent;
         parts.has_told_revoked = parts.directory.is_revoked();
         Ok(parts)
     }

@@ -20,6 +20,8 @@ pub(crate) struct Transaction {
     /// When it began.
     pub now: BootTime,
     pub counters: Counters,
+    /// The number of the last bundle that was in the store when this process opened it.
+    pub sent_before_start: u64,
     pub events: Events,
     /// Plaintext or a payload key was deleted, and may linger in the store's log.
     pub needs_scrub: bool,

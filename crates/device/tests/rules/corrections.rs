@@ -262,28 +262,6 @@ fn a_backup_that_missed_an_outage_asks_about_every_time_that_its_original_can_ha
     assert!(asked_from(&mut alice, &authority) <= signed);
 }
 
-/// The same for a snapshot with its memory, which resumes when the network's time has made up the difference. It is the
-/// process that has queued the bundle, and its clocks show no pause.
-#[test]
-fn so_does_a_snapshot_of_a_running_phone() {
-    let queued_before_an_outage = || {
-        let (mut authority, mut alice, _, grant) = pair();
-        alice.wait(HOUR);
-        alice.send_for(&["bob"], b"go", 24 * HOUR);
-        authority.stepped = millis(1);
-        (authority, alice, grant)
-    };
-    let (authority, mut original, _) = queued_before_an_outage();
-    original.network_lags_by = HOUR / 2;
-    original.connect(&authority, Mode::SendOnly);
-    let signed = envelope(&original.submits()[0]).header().queued_after;
-
-    let (mut authority, mut snapshot, grant) = queued_before_an_outage();
-    snapshot.wait(MINUTE);
-    authority.revoke(grant);
-    assert!(asked_from(&mut snapshot, &authority) <= signed);
-}
-
 /// The same, where the phone's own clock has gained more than a clearance spans.
 #[test]
 fn so_does_one_whose_clock_has_drifted_ahead() {

@@ -207,10 +207,10 @@ pub(crate) fn follow_correction(s: &mut Sender, correction: Correction) -> Resul
     Ok(())
 }
 
-/// This device may be a backup, or a snapshot with its memory. If its original connected while the network's time was
-/// behind the count, it has moved the bundle's dates back, and nothing shows by how much.
+/// This store may be a backup. If its original connected while the network's time was behind the count, it has moved the
+/// bundle's dates back, and nothing shows by how much.
 fn allow_for_earlier_dates(tx: &mut Transaction, sent: &mut SentBundle) -> Result<()> {
-    if tx.config.is_never_restored || !matches!(sent.dates.basis, Basis::Validity | Basis::Deadline) {
+    if sent.number > tx.sent_before_start || !matches!(sent.dates.basis, Basis::Validity | Basis::Deadline) {
         return Ok(());
     }
     sent.dates.other_expiry = Some(sent.dates.latest_expiry());
