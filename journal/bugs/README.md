@@ -303,7 +303,7 @@ The tests are the bug's scenes, or else those that its file names.
 | http-736 | closed | [the example dispatcher sent orders twice once it was given `--tickets`](http-736-first-tickets-repeat-orders.md) | [test_example_dispatcher_and_a_new_standby](../../regressions/tests/devices/test_example_dispatcher_and_a_new_standby.py) |
 | http-1250 | closed | [the desk's orders crawl on a slow disk](http-1250-desk-orders-crawl-on-a-slow-disk.md) | `waiting_orders_leave_together_and_only_one_is_offered_to_a_failing_gateway`, `a_batch_is_queued_whole_and_in_order_or_not_at_all` |
 | http-1261 | closed | [an import's appointments share one operation](http-1261-import-leads-share-one-operation.md) |  |
-| http-1361 | **open** | [14 reports did not come in one overloaded run](http-1361-reports-that-did-not-come.md) |  |
+| http-1361 | **open** | [14 reports did not come in one overloaded run (open)](http-1361-reports-that-did-not-come.md) |  |
 | new-8 | closed | No file of its own | [test_issued_by](../../regressions/tests/test_issued_by.py) |
 | node-1 | closed | [secrets from systemd are refused](node-1-credentials-are-refused.md) | [test_secrets_from_systemd_are_refused](../../regressions/tests/relays/test_secrets_from_systemd_are_refused.py) |
 | node-2 | closed | [a node does not start behind a floating address](node-2-floating-address.md) | [test_authority_node_does_not_start_behind_a_floating_address](../../regressions/tests/relays/test_authority_node_does_not_start_behind_a_floating_address.py) |

@@ -12,3 +12,7 @@
 | Take the position back | No store knows that a position has never left |
 
 A notice for a bundle that its sender has given up would end it, once every recipient reads one.
+
+**Why this release cannot end it.** The newer backup holds a position that may have left. Its store is the same whether a relay has accepted the bundle or not, and the older backup's mark is the same too. A recipient passes a position only when it has the bundle, or a header that says *cancelled*, or once it has expired. So the backup can send the bundle, say something false, or hold all later mail up for as long as 30 days. A fourth way needs a notice that recipients on 0.6.0 do not read, and a sender cannot tell its recipient's release.
+
+**The true answer.** A backup's `in_doubt` says that the recipient has not had the bundle so far. If you then restore a newer backup, that one can still send it. Restore the newest backup first.

@@ -173,3 +173,20 @@ fn a_gap_a_repeat_and_a_change_are_each_noticed() {
         !after_two(false, 3, 4, b"four") && !after_two(true, 1, 4, b"four") && !after_two(true, 1, 2, b"too")
     );
 }
+
+#[test]
+fn each_missing_report_is_listed_by_what_its_sender_has_heard() {
+    let mut outboxes = Outboxes::default();
+    for id in ["came", "accepted", "refused", "unanswered"] {
+        let sent = serde_json::json!({"ev": "sent", "at": 0, "due_at": 0, "id": id, "from": "ana", "to": [], "n": 0,
+            "expires_at": 0, "digest": "00".repeat(16)});
+        outboxes.note(serde_json::from_value(sent).unwrap()).unwrap();
+    }
+    for id in ["came", "accepted"] {
+        outboxes.note(Event::Accepted { at: 0, id: id.into(), to: vec![] }).unwrap();
+    }
+    outboxes.note(Event::Refused { at: 0, id: "refused".into(), to: vec![], reason: String::new() }).unwrap();
+    let missing = outboxes.missing_from(&[("ana".into(), vec![[0; 16]])].into());
+    let each = [Fate::Unanswered, Fate::Refused, Fate::Accepted].map(|fate| (fate, [("ana", 1)].into()));
+    assert_eq!(missing, each.into());
+}
