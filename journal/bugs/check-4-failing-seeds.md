@@ -53,7 +53,7 @@ Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-br
 | seed | how it showed | cause |
 | --- | --- | --- |
 | 351003868 | An order was skipped though nobody had left | [phone-1600](phone-1600-notice-calls-a-joiner-no-member.md) |
-| 351004710, and five of 30,000 from 400000000 at `0e53486da` | An operator's request never ended | The simulator installed a snapshot on the sitting leader, whose reign then ended with no election. Raft never does that |
+| 351004710, and six of 30,000 from 400000000 at `0e53486da` | An operator's request never ended | The simulator installed a snapshot on the sitting leader, whose reign then ended with no election. Raft never does that |
 | 320001777, 400028198 | A throttled relay's turn of 500 ms tripped its own timer | The check and the promise were wrong, as below |
 | 400030123 | A phone waited 15 s at a new custodian, with two others in reach | [custody-1601](custody-1601-newcomer-keeps-a-phone-waiting.md) |
 | 400035720 | A bundle came with no notice for an earlier one | The check was wrong. The earlier one was too old to send, so later mail passed it in an outage. Its sender was restored to before it was queued, and so never said `in_doubt`. The check knew that only of an order that a leaving stops. Test: `a_restore_may_take_unheard_what_was_too_old_and_never_accepted` |
