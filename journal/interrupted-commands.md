@@ -23,11 +23,11 @@ The model itself knows nothing of parts. It has the state before the command and
 
 ## What it found
 
-[restore-1623](bugs/restore-1623-repeat-of-a-replacement-without-its-card.md) and [permit-1624](bugs/permit-1624-tending-overtakes-a-job.md), and by the way [restore-1622](bugs/restore-1622-repeat-of-an-emptied-release.md).
+[restore-1623](bugs/restore-1623-repeat-of-a-replacement-without-its-card.md), [permit-1624](bugs/permit-1624-tending-overtakes-a-job.md), [permit-1625](bugs/permit-1625-renewal-misses-a-hubs-edges.md) and [permit-1626](bugs/permit-1626-a-move-brings-a-leaver-back.md), and by the way [restore-1622](bugs/restore-1622-repeat-of-an-emptied-release.md).
 
 It allows three things that it first reported:
 
-- A leaver's edge that is yet to be held skips her orders, as an edge that stays open does, and both ends are told. A return does not bring those back.
+- An edge that is open while one end is out of the mission skips its orders, and both ends are told. That goes for a leaver's that is yet to be held, and for one that a return has reopened half way. Nothing brings those orders back.
 - A restore can bring back a move's leaving without its joining. The repeat is then refused, since the device is not in the old mission, and the operator runs `mission join`. To guess that it is the same move would let a stale command bring a leaver back.
 - A revocation whose audit entry never reached a relay stands in for it. After a restore from before its operator was added, that line lacks the name.
 

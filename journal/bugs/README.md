@@ -471,6 +471,8 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-1520 | closed | [the hold for a hub's leaving ended before its edges were closed](permit-1520-a-hubs-hold-ends-before-its-last-part.md) | `a_hold_lasts_until_the_last_part_of_the_change_that_it_stood_for` |
 | permit-1541 | closed | [the model frees a leaver's mail on an edge that was closed before he left](permit-1541-model-frees-mail-on-a-closed-edge.md) | `a_later_leaving_frees_nothing_on_an_edge_that_a_revocation_by_issuer_has_closed` |
 | permit-1624 | closed | [tending decided edges that a job in parts had yet to](permit-1624-tending-overtakes-a-job.md) | `a_filled_missions_edges_end_the_same_where_those_of_hubs_change_in_parts` |
+| permit-1625 | closed | [a renewal missed the edges that a hub's new phone was yet to be given](permit-1625-renewal-misses-a-hubs-edges.md) | `a_routine_renewal_misses_no_edge_that_is_yet_to_be_passed_on` |
+| permit-1626 | closed | [a move out of a mission that she had long left brought a leaver back](permit-1626-a-move-brings-a-leaver-back.md) | `no_move_takes_a_leaver_for_one_who_is_still_on_her_way_from_an_earlier_mission` |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |

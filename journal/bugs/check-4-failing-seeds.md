@@ -71,3 +71,15 @@ In `model::month`, 8 of 500 fresh seeds stopped at the guard against ending over
 ## A joiner's appointment, in the operators' model
 
 Seed 420000473 of the model with doubts is open, and the fault is the model's. A sync adds a joiner as a lead, and `suspend --issued-by` then suspends her phone, and so spares her membership. She leaves the roster and returns. The authority gives her back what she had, with the phone still suspended. The model also suspends her place, since it takes the whole sync for one act, whereas a joiner's appointment is a later one.
+
+## Interrupted commands
+
+Of 400 fresh seeds of [that model](../interrupted-commands.md) from 420001000, eight failed. Two were permit-1625 and permit-1626, and one an order that was skipped half way, which the model now allows. These five are open. Their causes were read from their stories, and not confirmed.
+
+| seed | what it shows | the likely cause |
+| --- | --- | --- |
+| 420001044 | An edge is held that the model has open | The first try of a sync reopened an explicit edge to someone whom it did not list, and the repeat therefore took him off the roster. The model runs the sync once |
+| 420001106 | A `mission join` in parts answers before two later revocations are committed | They are tending's, for a mission whose rule had ended |
+| 420001172 | A limited key's sync is refused, after its first try has let mail pass | A restore brought a return back without its card, so the device was no longer in that key's mission |
+| 420001174 | A sync reopens two edges fewer than the model does | Not found |
+| 420001287 | An edge stays held after a sync's repeat | A restore brought its hold back, and lost the part that reopened it |

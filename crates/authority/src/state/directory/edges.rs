@@ -55,6 +55,14 @@ impl<'a> Edges<'a> {
         latest.filter(|it| !self.is_closed(&self.grants[*it])).map_or(edge, Edge::Held)
     }
 
+    /// Whether an earlier phone's grant stands for an edge that a hub's new phone is yet to be given.
+    pub(crate) fn awaits_passing_on(self, index: GrantIndex) -> bool {
+        let ends =
+            [self.grants[index].sender, self.grants[index].recipient].map(|it| self.devices.holder(it));
+        ends.iter().any(|end| self.remainders.is_passing_on(self.devices[*end].line))
+            && self.edge(ends[0], ends[1]) == Edge::Held(index)
+    }
+
     /// Whatever a hub's new phone is yet to be given.
     pub(super) fn edge_as_granted(self, sender: DeviceIndex, recipient: DeviceIndex) -> Edge {
         let is_own = |index: &GrantIndex| {

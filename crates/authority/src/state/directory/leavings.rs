@@ -76,7 +76,8 @@ impl Leavings<'_> {
         self.standing(device, mission).is_some_and(|leaving| {
             let is_older =
                 |it: &Membership| self.dates.moment(it.issue.at) <= self.dates.moment(leaving.since);
-            leaving.is_half_of_move && memberships.iter().all(is_older)
+            // One who has left her new mission too has no later membership either.
+            leaving.is_half_of_move && memberships.iter().all(is_older) && !self.is_in_no_mission(device)
         })
     }
 

@@ -104,8 +104,8 @@ impl Mailboxes {
                     Fate::Kept => true,
                     Fate::Collected if *is_promised => due[1] == Fate::Collected,
                     Fate::Notice if due[1] == Fate::Destroyed => true,
-                    // A leaver's edge that is yet to be held skips her orders, as one that stays open does.
-                    Fate::Notice if stamp.mission.is_some() && due[1] == Fate::Kept => true,
+                    // An edge that is open while one end is out of the mission skips its orders.
+                    Fate::Notice if stamp.mission.is_some() && due.contains(&Fate::Kept) => true,
                     fate => due.contains(&fate),
                 };
                 agree(is_sound, true, || {

@@ -213,6 +213,12 @@ fn random_commands_that_are_broken_off_between_parts_leak_nothing_and_end_the_sa
     play_range(seeds(0..24), play_interrupted);
 }
 
+/// permit-1626
+#[test]
+fn no_move_takes_a_leaver_for_one_who_is_still_on_her_way_from_an_earlier_mission() {
+    play_interrupted(420_001_371, &mut String::new());
+}
+
 #[test]
 fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_logged() {
     play(Dice::eventful(101_148), 101_148, &mut String::new());

@@ -163,6 +163,23 @@ fn an_edge_that_is_yet_to_be_passed_on_can_be_revoked_suspended_and_renewed() {
     assert!(open_edges(&mut rig) == 1 && rig.is_open("d3", "desk"), "the explicit term has passed on too");
 }
 
+/// permit-1625.
+#[test]
+fn a_routine_renewal_misses_no_edge_that_is_yet_to_be_passed_on() {
+    let (mut rig, phones) = (star(), phones());
+    rig.set(rule("everyone", Talk::None));
+    let edges = Vec::from_iter(phones.iter().map(|it| (it.as_str(), "desk")));
+    rig.obey(Request::AddGrants(rows_for(&edges, DAY_MS)));
+    let replacement = rig.replacement("desk", false);
+    let link = begin(&mut rig, replacement);
+    let renewed = ask!(rig, renewal() => GrantsRenewed);
+    assert!(matches!(rig.answer(link, seconds(60)), Some(Step::Finished(Ok(_)))));
+    let desk = rig.show("desk").device.id;
+    let own = rig.relays[0].grants.values().filter(|(_, it)| it.recipient == desk.0[..]);
+    let lasting = own.filter(|(_, it)| it.not_after == renewed.expires_at.0).count();
+    assert_eq!((renewed.renewed, lasting), (PHONES, PHONES));
+}
+
 #[test]
 fn a_hub_that_has_left_has_last_reports_on_the_edges_of_every_part() {
     let mut rig = star();

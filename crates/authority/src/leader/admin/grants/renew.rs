@@ -43,6 +43,7 @@ pub(crate) fn renew(call: &mut Call, request: RenewGrants) -> Outcome {
                 false => {
                     !directory.edges().is_dead(grant)
                         || directory.edges().is_holding(grant)
+                        || directory.edges().awaits_passing_on(index)
                         || (needs_renewals(call.state(), index) && directory.edges().is_latest(index))
                 }
             };
