@@ -124,6 +124,7 @@ Beside it, a gateway with a standby gives a mission its orders, two phones answe
 | 4 | Passed | Nothing lost |
 | 5 | **P2 broken, for 374 handovers on one edge.** See below | Nothing lost |
 | 6 and 7, the scene as it is now | Both versions' checkers pass 53,725 and 53,808 accepted bundles | 155 and 226 orders, 399 and 404 reports, and 133 and 135 files came once, whole and in order. No thief got anything |
+| 8 and 9, at `19a01462c` | Both checkers pass | The same, with 195 and 124 orders, 321 and 334 reports, and 108 and 112 files |
 
 **A revocation while the authority is stopped held nothing, if one followed the guide.** A command learns the relays from a leader on 0.7.0, so at that step it knows no keeper but the nodes, and those are all stopped.
 The guide now says to start one node first, which keeps the request. The scene does so, and has the thief try before the repeat.
