@@ -214,6 +214,20 @@ fn the_custodian_that_a_busy_one_names_is_dialled_alone_at_first_and_only_this_o
 }
 
 #[test]
+fn a_relay_in_another_zone_is_told_how_far_away_the_device_is() {
+    for (connect_ms, told_ms) in [(10, 0), (40, 40)] {
+        let (_, _, mut bob, _) = pair();
+        bob.wires.unreachable = ZONES.into();
+        bob.set_mode(Mode::Collect);
+        bob.wait(millis(connect_ms));
+        bob.wires.unreachable.clear();
+        bob.poll();
+        bob.link = bob.newest_link();
+        assert!(matches!(&bob.said()[0], Up::Hello(hello) if hello.connect_ms == told_ms));
+    }
+}
+
+#[test]
 fn a_connect_that_waited_for_its_relay_does_not_slow_the_search() {
     let (_, _, mut bob, _) = pair();
     bob.wires.unreachable = [&ZONES[..], &["authority"]].concat();

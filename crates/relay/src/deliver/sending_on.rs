@@ -17,12 +17,14 @@ use crate::fence::Sockets;
 use crate::links::Waits;
 use crate::work;
 
-/// A greeting at a custodian in another zone, on a fast link.
+/// A move to the nearest other zone, on a fast link. A long mailbox must also repay any further distance.
 const MOVE_TIME: Duration = Duration::from_millis(300);
 /// A connect, a handshake and a greeting, with the longer frames that those have.
 const CONNECTS_A_MOVE: u32 = 8;
 /// A connect and a greeting, for a choice between two custodians.
 const ROUND_TRIPS_A_MOVE: u32 = 2;
+/// A new TCP connection carries about four times this many in its first round trip, and twice as many in each further one.
+const RECORDS_A_QUARTER_WINDOW: u32 = 8;
 /// A relay is slow once frames have waited this long, for `SLOW_AFTER`. A tick counts for `STEP_MAX` at most, so one long
 /// pause moves nobody.
 const SLOW_FROM: Duration = Duration::from_millis(600);
@@ -167,6 +169,14 @@ enum Waiter {
     },
 }
 
+impl Waiter {
+    /// Until another custodian has served it, if that has no wait.
+    fn round_trips(self) -> u32 {
+        let Self::Drain { records, .. } = self else { return ROUND_TRIPS_A_MOVE };
+        ROUND_TRIPS_A_MOVE + (records / RECORDS_A_QUARTER_WINDOW).max(1).ilog2()
+    }
+}
+
 impl Delivering<'_> {
     /// The co-custodian that would finish first, of those that would repay a move. The phone is taken to be near this relay.
     fn quicker_custodian(
@@ -178,10 +188,13 @@ impl Delivering<'_> {
         let sending_on = &self.sessions.sending_on;
         let judge = |peer| {
             let Waits { live, line, record } = self.peers.waits(peer, self.view.now)?;
+            let distance = self.peers.distance(peer)?;
             let line = line + record * sending_on.records_moved.get(&peer).copied().unwrap_or(0);
             let repays = match waiter {
                 Waiter::Drain { wait, .. } => {
-                    live < SLOW_FROM && wait >= repaid_from(move_time, live.max(line))
+                    let further =
+                        waiter.round_trips() * distance.saturating_sub(self.peers.shortest_round_trip());
+                    live < SLOW_FROM && wait >= repaid_from(move_time.saturating_add(further), live.max(line))
                 }
                 Waiter::Anyone => {
                     let if_busy = BUSY_FACTOR * live;
@@ -189,8 +202,7 @@ impl Delivering<'_> {
                     sending_on.lasting_wait(self.view.now) >= move_time.saturating_add(other)
                 }
             };
-            let way = ROUND_TRIPS_A_MOVE * self.peers.distance(peer)?;
-            repays.then_some((live.max(line) + way, peer))
+            repays.then_some((live.max(line) + waiter.round_trips() * distance, peer))
         };
         let others = self.view.co_custodians(partition).filter(|peer| self.view.counts(partition, *peer));
         others.filter_map(judge).min().map(|(_, peer)| peer)

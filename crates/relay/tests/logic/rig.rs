@@ -241,6 +241,10 @@ pub(crate) struct Rig {
     pub authority: Authority,
     /// Relays keep the nodes that they know apart from their disks.
     pub has_folders: bool,
+    /// Peers' frames take so many steps to reach that relay.
+    pub far: Option<(u8, u64)>,
+    /// Those frames, each with the step in which it arrives.
+    travelling: VecDeque<(u64, usize, LinkId, Bytes)>,
     /// For the relays that restart.
     pub invited_by: Option<KnownNodes>,
     /// What the feed brings.
@@ -314,6 +318,8 @@ impl Rig {
             forwarded: [0; _],
             loses_notes: false,
             steps_at_once: 0,
+            far: None,
+            travelling: VecDeque::new(),
             on_the_way: Vec::new(),
             store,
             steps: 0,
@@ -584,6 +590,9 @@ impl Rig {
     pub(crate) fn run(&mut self, steps: u64) {
         for _ in 0..steps {
             self.steps += 1;
+            while let Some((_, from, link, frame)) = self.travelling.pop_front_if(|it| it.0 <= self.steps) {
+                self.carry_frame(from, link, frame);
+            }
             for (from, link, frame) in take(&mut self.on_the_way) {
                 self.carry_frame(from, link, frame);
             }
@@ -640,7 +649,12 @@ impl Rig {
             }
         }
         for (link, frame) in sent {
-            self.carry_frame(from, link, frame);
+            match (self.members[from].ends.get(&link), self.far) {
+                (Some(End::Peer(to)), Some((far, steps))) if *to == far => {
+                    self.travelling.push_back((self.steps + steps, from, link, frame))
+                }
+                _ => self.carry_frame(from, link, frame),
+            }
         }
         ended.into_iter().for_each(|link| self.end(from, link));
     }

@@ -172,6 +172,22 @@ fn a_saturated_relay_sends_a_long_mailbox_to_the_quickest_custodian_at_once_and_
 }
 
 #[test]
+fn a_long_mailbox_goes_to_the_further_zone_only_if_that_repays_all_its_round_trips() {
+    for (steps, moves) in [(4, true), (30, false)] {
+        let mut rig = with_mailboxes([600, 0]);
+        rig.far = Some((2, steps));
+        [0, 1].into_iter().for_each(|relay| saturate(&mut rig, relay));
+        run_for(&mut rig, 20 * LATE);
+        let phone = rig.connect(0, RECIPIENTS[0]);
+        rig.send(phone, collect(1));
+        run_for(&mut rig, 2 * LATE);
+        let told = rig.told(phone);
+        assert_eq!(is_caught_up(&told, 1), !moves);
+        assert_eq!(referral(told), moves.then(|| key(2).public().to_bytes()));
+    }
+}
+
+#[test]
 fn a_phone_in_a_line_that_slows_down_is_sent_on_unless_its_mail_is_flowing() {
     // A relay with other work calls a drain in every eighth turn, so the phone comes at each point between two calls.
     let fates = BTreeSet::from_iter((0..8).map(|offset| {
