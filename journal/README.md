@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A relay whose thread is behind](busy-threads.md)
 - [The quickest custodian, and overload that costs only the backlog](quickest-custodian.md)
 - [Why phones stayed at a slow relay](leaving-a-slow-relay.md)
+- [The price of distance](the-price-of-distance.md)
 - [Rationing a slow disk](slow-disks.md)
 - [Going round a slow relay, and leaving a silent one sooner](slow-relays.md)
 - [Urgency: a bounded lead for an edge](urgency.md)
