@@ -37,6 +37,7 @@ Two runs of one build differed by more than two rules did. So the relays changed
 | --- | --- | --- | --- |
 | One in the north, 0.12 | 46 ms | 53; 34 | 51; 17 |
 | One in the west, 0.12 | 65 ms | 63; 13 | 63; 13 |
+| Both in the west, 0.12 | 78 ms | 40; 25 | 40; 25 |
 | One in each zone, 0.15 | 18 ms | 50; 32 | 2; 0 |
 | One in each zone, 0.14 | 51 ms | 42; 35 | 20; 19 |
 | One in each zone, 0.10 to 0.13 | 83 ms | 5; 8, and the rest in the last seconds | All |
