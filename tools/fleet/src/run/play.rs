@@ -178,7 +178,11 @@ impl Run<'_> {
         let (began, mut admin) = (Instant::now(), self.shared.admin());
         admin.set_timeout(Duration::from_secs(2));
         let (mut last_short, mut obstacle) = (began, None);
-        while self.shared.share.leads() && last_short.elapsed() < REPAIR_STEADY && began.elapsed() < timeout {
+        // A starved driver can oversleep the steady time, which shows no repair.
+        while self.shared.share.leads()
+            && (obstacle.is_some() || last_short.elapsed() < REPAIR_STEADY)
+            && began.elapsed() < timeout
+        {
             obstacle = match admin.status() {
                 Ok(status) if status.copies.partitions > 0 && status.copies.short_of_copies == 0 => None,
                 Ok(status) => {
