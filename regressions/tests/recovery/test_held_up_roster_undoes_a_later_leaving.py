@@ -42,5 +42,7 @@ def test_held_up_roster_undoes_a_later_leaving(deploy, control, way):
     assert take_out("60s").code == 0, net.advice()
     if tried.code == PENDING:
         job("15s")
+    # `status` shows the job's refusal until then.
+    net.op("device", "dismiss-roster", must=False)
     net.settle()
     assert net.recv("ben", "3s").texts == []
