@@ -588,6 +588,12 @@ impl Device {
         self.parts.tx.clock.can_date()
     }
 
+    /// Whether the expiry that `send` answers is the one that is signed. After slow answers it is a guess, like one from a
+    /// device that does not [know the time](Self::knows_time).
+    pub fn dates_at_once(&self) -> bool {
+        self.knows_time() && !self.parts.tx.clock.may_lag()
+    }
+
     /// Whether [the time](Self::time) rests on a slow answer, so that another may show it to be seconds later.
     pub fn time_may_lag(&self) -> bool {
         self.parts.tx.clock.may_yet_improve()

@@ -146,7 +146,7 @@ pub struct Sent {
     pub id: BundleId,
     /// Rises with each bundle that this store queues.
     pub number: u64,
-    /// Only a guess while the device does not know the time, as after a reboot. It is dated once that ends.
+    /// Only a guess while the device is unsure of the time, as after a reboot or slow answers. It is dated once that ends.
     pub expires_at: Time,
 }
 

@@ -116,7 +116,7 @@ impl Outbox {
             }
             let names = || to.iter().map(String::as_str).chain(left_out.iter().copied()).collect();
             let (id, expires_at) = match &sent {
-                Ok(sent) if author.device.knows_time() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
+                Ok(sent) if author.device.dates_at_once() => (Hex::of(sent.id.0), sent.expires_at.0 * 1_000),
                 // The library's date is only a guess for now, so the bundle is held to what was asked.
                 Ok(sent) => {
                     let asked = at + clock::micros(valid_for);
