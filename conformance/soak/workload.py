@@ -14,6 +14,7 @@ SENDS_A_SECOND = 60
 DAY_MS = 86_400_000
 # Long enough for every lease to run out, and to catch a relay that goes on releasing.
 PAST_A_LEASE_MS = 12_500
+CURES = {"pause": "resume", "cut": "heal", "cut_authority": "heal", "cut_direct": "heal"}
 
 
 class Workload:
@@ -41,9 +42,7 @@ class Workload:
 
     def outage(self, start: float, length: float, action: str, *targets: str) -> None:
         self.fault(start, action, *targets)
-        self.fault(
-            start + length, {"pause": "resume", "cut": "heal", "cut_authority": "heal"}.get(action, "start"), *targets
-        )
+        self.fault(start + length, CURES.get(action, "start"), *targets)
 
     def relays(self, zone: str) -> list[str]:
         return [f"relay:{zone}:{i}" for i in range(self.relays_per_zone)]
@@ -72,6 +71,7 @@ class Workload:
             "bytes": size,
             "valid_s": draw.choices([1, 3, 8, 20, 3600], [1, 2, 2, 2, 18])[0],
             "count": draw.choice([1, 1, 1, 1, 12]) if size < 1000 else 1,
+            "lane": draw.choice(["normal", "bulk"]) if size > 16385 else draw.choices(["normal", "urgent"], [19, 1])[0],
         }
 
     def _trouble_devices(self, length: int) -> None:

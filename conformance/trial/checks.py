@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from itertools import zip_longest
 from math import inf
 
 from .common import Line
@@ -12,7 +13,16 @@ SECOND = 1_000_000
 EARLY_EXPIRY = 4 * SECOND
 # The fleet's dates of arrival are at most so late, unless it was starved. Such a run may fail, and is not excused.
 LATE_DATE = 10_000
-NEVER_HAD = ("expired", "withheld", "not_member", "cancelled", "no_grant")
+NEVER_HAD = (
+    "expired",
+    "withheld",
+    "not_member",
+    "cancelled",
+    "no_grant",
+    "superseded",
+    "in_doubt",
+    "recipient_replaced",
+)
 
 
 def is_file(line: Line) -> bool:
@@ -39,13 +49,17 @@ class Facts:
         self.cancels = {(it["id"], it["to"]) for it in self.of["cancel_asked"]}
         self.thieves = {name for it in self.of["hostile"] for name in it["devices"]}
         self.with_standby = {it["device"] for it in self.of["killed"] if it.get("takeover")}
+        values = [it for it in self.of["sent"] if it.get("latest") and not is_file(it)]
+        newest = {(it["from"], it["latest"]): it["id"] for it in values}
+        self.outdated = {it["id"] for it in values} - set(newest.values())
 
     def when(self, ev: str, sender: str, to: str) -> float:
         return min(self.moments.get((ev, to), inf), self.moments.get((ev, sender, to), inf))
 
     def is_owed(self, sent: Line, to: str, at: float) -> bool:
         ended = min(self.when("revoke_asked", sent["from"], to), self.when("leave_asked", sent["from"], to))
-        is_cancelled = (sent["id"].removesuffix("/file"), to) in self.cancels
+        bundle = sent["id"].removesuffix("/file")
+        is_cancelled = (bundle, to) in self.cancels or (bundle in self.outdated and (bundle, to) not in self.got)
         return at < min(ended, sent["expires_at"] - EARLY_EXPIRY) and not is_cancelled and to not in self.thieves
 
     def arrivals(self) -> Iterator[tuple[Line, int]]:
@@ -57,6 +71,18 @@ class Facts:
             if (sessions := self.by_device.get(("session", line["device"]))) and (sent := self.sent.get(line["id"])):
                 index = bisect_left(sessions, sent["at"], key=lambda it: it["at"])
                 yield line, max([sent["at"], *(it["since"] for it in sessions[index : index + 1])])
+
+    def none_pass(self, cause: str) -> Cases:
+        """Each call that a barred phone made is a case too, since most bring nothing."""
+        bars = [it for it in self.of["barred"] if it["cause"] == cause]
+        for bar in bars:
+            yield from (
+                (True, it) for it in self.by_device["session", bar["device"]] if bar["since"] < it["since"] < bar["at"]
+            )
+        for line, at in self.arrivals():
+            for bar in bars:
+                if bar["device"] in (line["from"], line["device"]):
+                    yield at <= bar["since"] or line["at"] > bar["at"], (bar, line)
 
     def all_come(self, chosen: Callable[[Line, str], object]) -> Cases:
         for sent in self.sent.values():
@@ -152,6 +178,8 @@ def p7_caught_up(facts: Facts) -> Cases:
             verdict, ends = verdicts[index], (sent["from"], to)
             is_held = facts.when("suspend_asked", *ends) < verdict["at"]
             is_held &= verdict["asked_at"] < facts.when("resume_committed", *ends)
+            for hold in facts.of["held"]:
+                is_held |= hold["device"] in ends and hold["since"] < verdict["at"] and verdict["asked_at"] < hold["at"]
             if facts.is_owed(sent, to, verdict["at"]) and not is_held:
                 yield facts.got.get((bundle, to), {"at": inf})["at"] <= verdict["at"], (verdict, at, sent)
 
@@ -249,6 +277,101 @@ def commits_last(facts: Facts) -> Cases:
 
 def tokens_are_checked(facts: Facts) -> Cases:
     return ((line["status"] == line["expected"], line) for line in facts.of["guarded"])
+
+
+def kept_requests_hold(facts: Facts) -> Cases:
+    return facts.none_pass("outage")
+
+
+def kept_requests_spare_others(facts: Facts) -> Cases:
+    return ((line["code"] == 0, line) for line in facts.of["bystander"])
+
+
+def a_hubs_leaving_is_whole(facts: Facts) -> Cases:
+    return facts.none_pass("hub")
+
+
+def a_hubs_edges_return(facts: Facts) -> Cases:
+    """All that had waited on them comes, as far as the record knows the hub's first phone."""
+    end = min((it["at"] for it in facts.of["revoke_asked"] if "edges" in it), default=0)
+    last_return = max((it["at"] for it in facts.of["held"]), default=0)
+    for sent in facts.sent.values():
+        for to in sent["to"]:
+            if "spare" in (sent["from"], to) and sent["at"] < last_return and facts.is_owed(sent, to, end - 1):
+                yield (sent["id"], to) in facts.got, sent | {"to": to}
+
+
+def a_hubs_new_phone_has_every_edge(facts: Facts) -> Cases:
+    return ((it["codes"] == [0, 0] and it["got"] == ["spare", it["member"]], it) for it in facts.of["successor"])
+
+
+def joiners_reach_the_lead(facts: Facts) -> Cases:
+    return facts.all_come(lambda sent, _: sent["from"].startswith("joiner"))
+
+
+def leavers_are_revoked(facts: Facts) -> Cases:
+    for line in facts.of["leaver_ends"]:
+        yield line["code"] == 1 and bool(facts.by_device["heard_revoked", line["device"]]), line
+
+
+def each_consumer_gets_all(facts: Facts) -> Cases:
+    """Unchanged, and under one `event_id`. A standby gets no bundle that has expired since."""
+    for gateway in facts.of["consumers"]:
+        name, events = gateway["device"], defaultdict(set)
+        for line in facts.by_device["consumed", name]:
+            events[line["id"], line["consumer"]].add((line["event_id"], line["digest"]))
+        for bundle in {bundle for bundle, _ in events}:
+            if name not in facts.with_standby or facts.is_owed(facts.sent[bundle], name, facts.lines[-1]["at"]):
+                first, *others = (events.get((bundle, consumer), set()) for consumer in gateway["names"])
+                yield len(first) == 1 and all(it == first for it in others), (bundle, first, others)
+
+
+def receipts_wait_for_all_consumers(facts: Facts) -> Cases:
+    """A `consumed` line is written just before the confirmation is sent."""
+    read_at = {(it["id"], it["device"], it["consumer"]): it["at"] for it in reversed(facts.of["consumed"])}
+    for line in facts.of["told"]:
+        for gateway in facts.by_device["consumers", line["to"]] if line["state"] == "delivered" else []:
+            for consumer in gateway["names"]:
+                yield read_at.get((line["id"], line["to"], consumer), inf) < line["at"], (consumer, line)
+
+
+def the_desk_shows_each_report_once(facts: Facts) -> Cases:
+    for line in facts.of["shown"]:
+        firsts = (it for it in facts.by_device["delivered", "post"] if facts.got[it["id"], "post"] is it)
+        came = [it["digest"] for it in firsts if it["from"] == line["sender"] and not is_file(it)]
+        yield from (
+            (shown == sent, (line["sender"], shown, sent)) for shown, sent in zip_longest(line["digests"], came)
+        )
+
+
+def replaced_values_stay_behind(facts: Facts) -> Cases:
+    """They never come and get no notice, and nothing else is called superseded."""
+    replaced = {line["id"] for line in facts.of["replaced"]}
+    yield from (((bundle, "post") not in facts.got, facts.sent[bundle]) for bundle in replaced)
+    for line in facts.of["told"]:
+        if line["state"] == "superseded":
+            yield line["id"].removesuffix("/file") in facts.outdated, line
+    for sender in {facts.sent[bundle]["from"] for bundle in replaced}:
+        own = [it["id"] for it in facts.sent.values() if it["from"] == sender and not is_file(it)]
+        notices = {it["event_id"]: it for it in facts.by_device["skipped", "post"] if not is_file(it)}.values()
+        told = sum(it["count"] for it in notices if it["from"] == sender)
+        yield told <= sum(it not in replaced and (it, "post") not in facts.got for it in own), (sender, told)
+
+
+def the_last_value_comes(facts: Facts) -> Cases:
+    """So does each that its sender hears no other end of."""
+    yield from facts.all_come(lambda sent, _: sent.get("latest"))
+    ends = {line["id"] for line in facts.of["told"]}
+    yield from ((bundle in ends or (bundle, "post") in facts.got, facts.sent[bundle]) for bundle in facts.outdated)
+
+
+def resent_bundles_come_once(facts: Facts) -> Cases:
+    """Each that expired with no signal is sent again, with its file."""
+    copies = Counter(line["digest"] for line in facts.got.values() if is_file(line) or line["device"] == "post")
+    for line in facts.of["lapsed"]:
+        yield copies[facts.sent[line["id"]]["digest"]] == 1, line
+        if file := facts.sent.get(f"{line['id']}/file"):
+            yield copies[file["digest"]] > 0, file
 
 
 def faults_cost_only_time(facts: Facts) -> Cases:

@@ -58,6 +58,15 @@ def must(*words: object) -> Line:
     return lines[-1] if lines else {}
 
 
+def insist(*words: object) -> Line:
+    """Repeats a command while it exits with 3, as the manual says."""
+    while (answer := run(*words))[0] == 3:
+        time.sleep(0.2)
+    if answer[0]:
+        raise RuntimeError(f"{words} exited with {answer[0]}: {answer[1]}")
+    return answer[1][-1] if answer[1] else {}
+
+
 def call(port: int, path: str, body: Line | bytes | None = None, key: str = "", token: str = TOKEN) -> tuple[int, Any]:
     """Raises OSError if no whole answer comes."""
     headers = {"Authorization": f"Bearer {token}"} | ({"Idempotency-Key": key} if key else {})

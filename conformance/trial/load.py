@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from pathlib import Path
 from random import Random
 
@@ -12,7 +13,8 @@ MARKER = b"~fleet-plain~"
 RATE = 800
 
 
-def start(dice: Random, seconds: int) -> subprocess.Popen[bytes]:
+def start(dice: Random, seconds: int, alerts: bool) -> subprocess.Popen[bytes]:
+    """Returns once the load has begun. With `alerts`, orders to the whole fleet race the revocations."""
     phones = [f"load{n}" for n in range(600)]
     thieves = [f"thief{n}" for n in range(seconds // 3 - 7)]
     peers = {name: [phones[(n + step) % 600] for step in (1, 2, 3)] for n, name in enumerate(phones)}
@@ -41,7 +43,7 @@ def start(dice: Random, seconds: int) -> subprocess.Popen[bytes]:
         add("online", stolen - 2, {"devices": [thief]})
         add("revoke", stolen, {"devices": [thief]} if n % 3 else {"edges": [[phones[n], thief]]})
         add("offline", min(stolen + 40, seconds), {"devices": [thief]})
-        if n % 3 == 1:
+        if alerts and n % 3 == 1:
             add("alert", stolen - 0.05, {"from": "load0", "audience": "all", "bytes": 500, "valid_s": 86400})
 
     folder = Path("workload")
@@ -58,4 +60,7 @@ def start(dice: Random, seconds: int) -> subprocess.Popen[bytes]:
         (folder / name).write_text("\n".join(lines) + "\n")
     with Path("fleet.log").open("w") as log:
         options = ["--out", "fleet", "--admin", "net/admin.toml", "--threads", "2", "--final-timeout", "6m"]
-        return subprocess.Popen([POSTERN.with_name("postern-fleet"), "run", folder, *options], stdout=log, stderr=log)
+        fleet = subprocess.Popen([POSTERN.with_name("postern-fleet"), "run", folder, *options], stdout=log, stderr=log)
+    while "phase load" not in Path("fleet.log").read_text() and fleet.poll() is None:
+        time.sleep(0.2)
+    return fleet

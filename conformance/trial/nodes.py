@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -15,14 +16,21 @@ from .common import note, now, run, spawn
 
 ZONES = ["north", "south", "west"]
 AUTHORITY = [f"authority-{zone}" for zone in ZONES]
+Stories = dict[str, Callable[[], None]]
 
 
 def relays(zone: str) -> list[str]:
     return [f"relay-{zone}-0", f"relay-{zone}-1"]
 
 
+def hold(seconds: float, fault: AbstractContextManager[None]) -> None:
+    with fault:
+        time.sleep(seconds)
+
+
 class Nodes:
-    def __init__(self) -> None:
+    def __init__(self, dice: Random) -> None:
+        self.dice = Random(dice.random())
         dev = spawn("dev.log", "dev", "--dir", "net", "--relays-per-zone", 2, "--wss")
         listing = Path("net/cluster.json")
         while not listing.exists() and dev.poll() is None:
@@ -44,6 +52,9 @@ class Nodes:
 
     def start(self, names: list[str]) -> None:
         for name in names:
+            if (settings := Path("net", name, "relay.toml")).exists():
+                rest = re.sub(r"workers = \d+\n", "", settings.read_text())
+                settings.write_text(f"workers = {self.dice.choice([1, 2, 4, 8])}\n{rest}")
             self.processes[name] = spawn(f"net/{name}/log", name.split("-")[0], "run", "--dir", f"net/{name}")
 
     def signal(self, names: list[str], number: int) -> None:
@@ -57,8 +68,9 @@ class Nodes:
             status = next(iter(run("status", "--timeout", 3)[1]), {})
             codes = {problem["code"] for problem in status.get("problems", [])}
             streak = streak + 1 if status.get("ready") and codes <= {"device_cloned"} else 0
+            if zone := status.get("leader_zone"):
+                self.leader = f"authority-{zone}"
         note("repaired", ok=streak == 4, problems=sorted(codes))
-        self.leader = f"authority-{status['leader_zone']}"
 
     @contextmanager
     def dead(self, names: list[str]) -> Iterator[None]:
@@ -79,7 +91,7 @@ class Nodes:
         self.signal(names, signal.SIGCONT)
 
     @contextmanager
-    def cut(self, names: list[str], others: list[str] | None = None) -> Iterator[None]:
+    def cut(self, names: list[str], others: list[str] | None = None, allows_detours: bool = False) -> Iterator[None]:
         pairs = [(a, b) for a in names for b in others or self.ports if b not in names]
         rules = "".join(
             f"ip {end}addr {self.hosts[dialler]} tcp {end}port {self.ports[dialled]} drop\n"
@@ -87,14 +99,15 @@ class Nodes:
             for dialler, dialled in (pair, pair[::-1])
             for end in "ds"
         )
-        if others == AUTHORITY:
+        if others == AUTHORITY and not allows_detours:
             # A relay gives its lease's link this priority, also through a peer.
             rules += "".join(f"ip daddr {self.hosts[name]} meta priority 0:6 drop\n" for name in names)
         table = f"table ip cuts {{\nchain cuts {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=table.encode(), check=True)
         since = now()
         yield
-        note("stale", since=since, relays=[name.replace("-", ":") for name in names])
+        if not allows_detours:
+            note("stale", since=since, relays=[name.replace("-", ":") for name in names])
         subprocess.run(["nft", "delete", "table", "ip", "cuts"], check=True)
 
     def snapshot(self, names: list[str]) -> None:
@@ -111,13 +124,16 @@ class Nodes:
                 if Path(f"{name}.old").exists():
                     Path(f"{name}.old").rename(f"net/{name}/data")
 
-    def stories(self, dice: Random) -> dict[str, Callable[[], None]]:
-        here, there = dice.sample(ZONES, 2)
-        zone = [*relays(here), f"authority-{here}"]
+    def starve(self, names: list[str], seconds: float) -> None:
+        """They run for a twentieth of the time."""
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            hold(0.19, self.paused(names))
+            time.sleep(0.01)
 
-        def hold(seconds: int, fault: AbstractContextManager[None]) -> None:
-            with fault:
-                time.sleep(seconds)
+    def stories(self) -> Stories:
+        here, there = self.dice.sample(ZONES, 2)
+        zone = [*relays(here), f"authority-{here}"]
 
         def old_disks() -> None:
             self.snapshot(zone)
@@ -159,6 +175,45 @@ class Nodes:
             "old disks return cut from the authority": old_disks_and_no_authority,
             "old disks return beside a dead zone": old_disks_beside_a_dead_zone,
             "the only copy is frozen": only_copy_away,
+        }
+
+    def stories_of_stand_ins(self) -> Stories:
+        """Other relays stand in for one that fails, as carriers, heirs or quicker custodians, and then fail too."""
+        here, there, third = (self.dice.sample(relays(zone), 2) for zone in self.dice.sample(ZONES, 3))
+
+        def carriers_fail() -> None:
+            with self.cut(here + there, AUTHORITY, allows_detours=True):
+                time.sleep(10)
+                hold(8, self.paused(third[:1]))
+                hold(6, self.dead([third[1], self.leader]))
+
+        def heir_loses_its_disk() -> None:
+            owner, heir = here
+            self.snapshot(self.dice.choice([[owner], [heir], here]))
+            hold(15, self.dead([owner]))
+            time.sleep(self.dice.uniform(0, 2))
+            with self.paused(there[:1]):
+                self.lose_disks(here)
+                time.sleep(5)
+
+        def survivors_fail() -> None:
+            with self.dead(here[:1]):
+                time.sleep(13)
+                with self.dead(there[:1]):
+                    time.sleep(self.dice.uniform(5, 13))
+                    hold(0, self.dead(third[:1]))
+                    time.sleep(5)
+
+        def starved_beside_a_refill() -> None:
+            self.starve(here, 10)
+            self.lose_disks(there)
+            self.starve(here, 12)
+
+        return {
+            "two zones take detours, and their carriers fail": carriers_fail,
+            "an heir loses its disk as it hands back": heir_loses_its_disk,
+            "an heir's survivors fail in turn": survivors_fail,
+            "one zone starves while another refills": starved_beside_a_refill,
         }
 
     def search(self, markers: list[bytes]) -> None:

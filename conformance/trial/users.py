@@ -4,13 +4,17 @@ import base64
 import hashlib
 import itertools
 import shutil
+import socket
 import threading
 import time
+from collections.abc import Sequence
+from copy import copy
 from pathlib import Path
 from random import Random
 from typing import Any
+from urllib.parse import urlencode
 
-from .common import Line, call, must, note, now, run, spawn
+from .common import Line, call, insist, must, note, now, run, spawn
 
 MARKER = b"words of the trial"
 STANDBY = Path("homes/standby")
@@ -28,16 +32,17 @@ class Draft:
         has_file = takes_file and dice.random() < 0.15
         self.file = MARKER + dice.randbytes(dice.choice([0, 50_000, 50_000, 2_500_000])) if has_file else b""
         self.mission = ""
+        self.latest = ""
         self.ticket = ""
         self.id = ""
 
 
 class User:
-    def __init__(self, name: str, dice: Random, wss: bool = False) -> None:
+    def __init__(self, name: str, dice: Random, wss: bool = False, mission: str = "field", invite: str = "") -> None:
         self.name, self.dice, self.wss = name, Random(dice.random()), wss
         self.home = ["--home", f"homes/{name}", *["--wss"] * wss]
         self.numbers = itertools.count()
-        must(*self.home, "join", must("device", "add", name, "--mission", "field")["invite"])
+        insist(*self.home, "join", invite or must("device", "add", name, "--mission", mission)["invite"])
 
     def note_answer(self, draft: Draft, answer: Line, recipients: list[Line]) -> None:
         if draft.id:
@@ -46,7 +51,8 @@ class User:
             draft.id = answer["id"]
             sent = {"at": draft.at, "from": self.name, "to": draft.to, "n": draft.n, "mission": draft.mission}
             sent["expires_at"] = answer["expires_at"] * 1000
-            note("sent", sent, id=draft.id, digest=digest(draft.payload), lane="urgent" if draft.urgent else None)
+            marks = {"lane": "urgent" if draft.urgent else None, "latest": draft.latest}
+            note("sent", sent | marks, id=draft.id, digest=digest(draft.payload))
             if draft.file:
                 note("sent", sent, id=f"{draft.id}/file", digest=digest(draft.file), lane="bulk")
         note("accepted", id=draft.id, to=[it["to"] for it in recipients if it["state"] in ("accepted", "delivered")])
@@ -91,28 +97,86 @@ class Phone(User):
             note("surprise", what=f"recv of {self.name} exited with {code}: {events[-1:]}")
         return code
 
-    def step(self) -> None:
-        draft = Draft(self.dice, next(self.numbers), self.dice.choice([["desk"], ["post"], ["desk", "post"]]))
-        text, file = Path(f"{self.name}.text"), Path(f"{self.name}.bin")
-        text.write_bytes(draft.payload)
-        file.write_bytes(draft.file)
-        words = [*self.home, "send", "--idempotency-key", draft.n, "--valid-for", f"{draft.valid_s}s", "--timeout", 4]
-        words += ["--urgent"] * draft.urgent + ["--attach", str(file)] * bool(draft.file)
+    def draft(self, to: list[str]) -> Draft:
+        return Draft(self.dice, next(self.numbers), to)
+
+    def queue(self, draft: Draft, *words: object) -> None:
+        """Runs a command that queues the draft. Some are killed first, and run again."""
         for life in [self.dice.uniform(0, 0.1)] * (self.dice.random() < 0.2) + [600]:
-            code, lines = run(*words, "--to", *draft.to, "--file", text, kill_after=life)
+            code, lines = run(*self.home, *words, kill_after=life)
             for answer in (line for line in lines if "recipients" in line):
                 self.note_answer(draft, answer, answer["recipients"])
         if not draft.id:
-            note("surprise", what=f"send of {self.name} exited with {code}: {lines}")
+            note("surprise", what=f"{words[0]} of {self.name} exited with {code}: {lines}")
+
+    def send(self, draft: Draft, way: Sequence[str] = ("--timeout", "4")) -> None:
+        text, file = Path(f"{self.name}.text"), Path(f"{self.name}.bin")
+        text.write_bytes(draft.payload)
+        file.write_bytes(draft.file)
+        words = ["send", "--idempotency-key", draft.n, "--valid-for", f"{draft.valid_s}s", *way]
+        words += ["--urgent"] * draft.urgent + ["--attach", str(file)] * bool(draft.file)
+        words += ["--latest", draft.latest] * bool(draft.latest)
+        self.queue(draft, *words, "--to", *draft.to, "--file", text)
+
+    def step(self, audiences: list[list[str]]) -> None:
+        self.send(self.draft(self.dice.choice(audiences)))
         self.collect(may_die=True)
         time.sleep(self.dice.choice([0.3] * 15 + [12]))
 
 
-class Gateway(User):
-    """With `failover` it sends from tickets, and its standby takes over after each kill. Otherwise it uses keys."""
+class Tracker(Phone):
+    """It writes text to `post` with no signal: values that replace each other, and reports that expire unsent."""
 
-    def __init__(self, name: str, dice: Random, port: int, members: list[str], failover: bool) -> None:
+    def __init__(self, name: str, dice: Random) -> None:
         super().__init__(name, dice)
+        self.drafts: dict[str, Draft] = {}
+        # It does not listen, so as a proxy it refuses every connection.
+        self.dead_end = socket.socket()
+        self.dead_end.bind(("127.0.0.1", 0))
+        self.no_signal = ["--proxy", f"http://127.0.0.1:{self.dead_end.getsockname()[1]}", "--timeout", "100ms"]
+
+    def draft(self, to: list[str]) -> Draft:
+        draft = super().draft(to)
+        draft.payload = MARKER + self.dice.randbytes(16).hex().encode()
+        return draft
+
+    def roam(self) -> None:
+        values: dict[str, Draft] = {}
+        for key in self.dice.choices(["position", "battery", "", ""], k=self.dice.randint(2, 8)):
+            draft = self.draft(["post"])
+            draft.latest, draft.valid_s = key, self.dice.choice([6, 86400])
+            self.send(draft, self.no_signal)
+            self.drafts[draft.id] = draft
+            if not key and draft.valid_s == 6:
+                note("lapsed", id=draft.id)
+            if key and key in values:
+                note("replaced", id=values[key].id)
+            values[key] = draft
+        time.sleep(7)
+        self.step([["post"]])
+        self.resend()
+
+    def resend(self) -> None:
+        for unsent in run(*self.home, "unsent")[1]:
+            if (old := self.drafts.get(unsent["id"])) and not old.latest:
+                new = copy(old)
+                new.at, new.n, new.id = now(), next(self.numbers), ""
+                for _ in range(2):
+                    self.queue(new, "resend", old.id, "--valid-for", "1d", "--timeout", 2)
+
+
+class Gateway(User):
+    """With `failover` it sends from tickets, and its standby takes over after each kill. Otherwise it uses keys.
+
+    Of its `consumers`, the first is the application, and the others read seldom.
+    """
+
+    def __init__(
+        self, name: str, dice: Random, port: int, members: list[str], failover: bool, consumers: Sequence[str] = ()
+    ) -> None:
+        super().__init__(name, dice)
+        self.consumers, self.options = consumers, [word for it in consumers for word in ("--consumer", it)]
+        note("consumers", device=name, names=consumers)
         self.port, self.members, self.failover = port, members, failover
         self.drafts: list[Draft] = []
         self.unanswered: list[Draft] = []
@@ -125,7 +189,7 @@ class Gateway(User):
     def start(self, is_takeover: bool = False) -> None:
         if self.failover and not is_takeover:
             shutil.copytree(f"homes/{self.name}", STANDBY)
-        options = ["--listen", f"127.0.0.1:{self.port}", "--token-file", "tokens"]
+        options = ["--listen", f"127.0.0.1:{self.port}", "--token-file", "tokens", *self.options]
         process = self.process = spawn(f"{self.name}.log", *self.home, "gateway", *options)
         if not is_takeover:
             timer = threading.Timer(self.dice.uniform(15, 50), lambda: process.kill() if self.is_mortal else None)
@@ -186,14 +250,26 @@ class Gateway(User):
         for state in self.ask(f"/v1/bundles/{draft.id}/cancel?wait=1&to={to}", b"")["answers"]:
             note("cancel_answered", id=draft.id, to=to, state=state)
 
-    def consume(self, wait: int = 0) -> bool:
+    def consume_as(self, consumer: str, wait: int) -> bool:
         """Whether there may be more."""
-        answer = self.ask(f"/v1/events?wait={wait}")
+        named = {"consumer": consumer} if consumer else {}
+        answer = self.ask(f"/v1/events?{urlencode(named | {'wait': str(wait)})}")
         for event in answer["events"]:
-            self.note_event(event, self.ask(event["path"]) if event["event"] == "file" else b"")
+            file = self.ask(event["path"]) if event["event"] == "file" else b""
+            if consumer not in self.consumers[1:]:
+                self.note_event(event, file)
+            if consumer and event["event"] in ("bundle", "file"):
+                content = file or base64.b64decode(event.get("payload_base64", ""))
+                names = {"id": event["id"] + "/file" * (event["event"] == "file"), "device": self.name}
+                note("consumed", names | named, event_id=event["event_id"], digest=digest(content))
         if answer["events"]:
-            self.ask("/v1/confirm", {"number": answer["events"][-1]["number"]})
+            self.ask("/v1/confirm", named | {"number": answer["events"][-1]["number"]})
         return bool(answer["events"] or answer.get("delayed"))
+
+    def consume(self, wait: int = 0) -> bool:
+        first, *others = self.consumers or [""]
+        readers = [first, *(it for it in others if wait or self.dice.random() < 0.05)]
+        return sum(self.consume_as(it, wait) for it in readers) > 0
 
     def flush(self) -> None:
         while self.unanswered:
@@ -220,7 +296,8 @@ class Gateway(User):
 
     def finish(self) -> None:
         self.is_mortal = False
-        deadline = time.monotonic() + 60
+        # A repeat for a recipient who is cut off waits for a second.
+        deadline = time.monotonic() + 60 + len(self.unanswered)
         while time.monotonic() < deadline:
             try:
                 self.flush()
