@@ -192,6 +192,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An excuse needs a cause that the product did not supply](strict-checks.md)
 - [Checking the promises from outside](independent-check.md)
 - [The independent check of 0.5.0](independent-check-0.5.md)
+- [The independent check of 0.7.0](independent-check-0.7.md)
 - [Three failures of `chaos` with a starved driver](starved-driver.md)
 - [Faults found in the releases](faults.md)
 - [The test of an empty reconnect did not wait for an empty mailbox](empty-reconnect-was-not-empty.md)

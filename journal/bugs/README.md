@@ -207,6 +207,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1380 | **open** | [in the incident, phones wait for a relay that has just inherited their mailboxes (open)](custody-1380-heirs-in-the-incident.md) |  |
 | custody-1381 | **open** | [on one machine, the incident has a tail of seconds late in its minute (open)](custody-1381-a-late-tail-on-one-machine.md) |  |
 | custody-1601 | closed | [a new custodian kept a phone waiting, with no word](custody-1601-newcomer-keeps-a-phone-waiting.md) | `a_newcomer_that_may_hand_nothing_over_yet_tells_the_phone_that_it_is_delayed` |
+| custody-1680 | **open** | [a relay's crash just after another's death keeps phones *delayed*, though its disk is intact (open)](custody-1680-a-crash-beside-a-death-delays-phones.md) | [test_lost_custodians](../../regressions/tests/test_lost_custodians.py) |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |
@@ -616,6 +617,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1252 | closed | [no room was held for records that a merge carries](phone-1252-no-room-held-for-carried-records.md) | `nor_does_sweeping_the_records_that_a_merge_has_carried` |
 | phone-1600 | closed | [a notice called a joiner no member](phone-1600-notice-calls-a-joiner-no-member.md) | `no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block` |
 | phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
+| phone-1681 | limit | [a validity can end up to 6 s early, where the manual said 4 s](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |
@@ -944,6 +946,7 @@ The tests are the bug's scenes, or else those that its file names.
 | truth-1260 | closed | [a replaced value that could not be dated was only `maybe_late`](truth-1260-undated-replaced-value-is-only-maybe-late.md) | `an_undated_value_that_a_backup_sends_behind_its_successor_is_late`, `maybe_late` |
 | truth-1400 | closed | [a backup could call a value `superseded` that its original had sent](truth-1400-own-position-hides-a-sent-value.md) | `a_number_that_this_store_has_given_to_a_value_hides_no_other_copys_bundle` |
 | truth-1402 | **open** | [a newer backup sends what an older one has given up (open)](truth-1402-newer-backup-sends-what-an-older-gave-up.md) |  |
+| truth-1682 | **open** | [a relay that is short of CPU looks like a full network (open)](truth-1682-a-starved-relay-looks-like-a-full-network.md) |  |
 | wake-1 | closed | [one hung push service delayed wakes through the others](wake-1-hung-service-delays-others.md) | [test_hung_push_service_delays_other_wakes](../../regressions/tests/devices/test_hung_push_service_delays_other_wakes.py) |
 | wake-2 | closed | [a slow push service made a phone buzz without end](wake-2-slow-service-buzzes-without-end.md) | [test_slow_push_service_makes_a_phone_buzz_without_end](../../regressions/tests/devices/test_slow_push_service_makes_a_phone_buzz_without_end.py) |
 | wake-3 | closed | [every second push failed without IPv6, and the manual lacked a host of Chromium](wake-3-no-ipv6-and-chromiums-host.md) | [test_manuals_list_of_push_services_leaves_out_chromium](../../regressions/tests/devices/test_manuals_list_of_push_services_leaves_out_chromium.py), [test_pushes_fail_on_a_host_without_ipv6](../../regressions/tests/devices/test_pushes_fail_on_a_host_without_ipv6.py) |

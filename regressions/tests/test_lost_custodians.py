@@ -71,3 +71,16 @@ def test_and_at_once_if_that_relay_is_the_senders_nearest_and_runs_on(net, contr
     sent = net.send("hq", "ana", "first").last["id"]
     net.op("relay", "revoke", "west-0", "--yes", "--timeout", "1s", must=False)
     assert net.dev("hq", "cancel", sent, "--timeout", "35s", must=False).code == 0
+
+
+@pytest.mark.open_bug("custody-1680")
+@pytest.mark.heavy
+def test_a_process_that_restarts_on_its_own_disk_beside_a_death_delays_nobody(net, control):
+    net.pair("hq", "ana")
+    net.send("hq", "ana", "first")
+    net.nodes.kill("north-0")
+    if control:
+        time.sleep(15)
+    net.nodes.crash_and_restart("south-0")
+    got = net.recv("ana", "40s")
+    assert (got.code, got.texts) == (0, ["first"])

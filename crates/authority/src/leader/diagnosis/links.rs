@@ -36,7 +36,9 @@ pub(super) fn thin(view: View) -> Option<Problem> {
         0 => format!("{from} to {to}"),
         _ => format!("{from} to {to} ({:.1} Mbit/s)", *rate as f64 * 8e-6),
     });
-    let message =
-        format!("The network is full from {}: {what}; if this lasts, add bandwidth", some(named.collect()));
+    let message = format!(
+        "The network is full from {}: {what}; if this lasts, add bandwidth, unless those relays are short of CPU, which looks the same",
+        some(named.collect())
+    );
     Some(problem("link_thin", message, None))
 }
