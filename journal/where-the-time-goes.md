@@ -283,6 +283,11 @@ With the new seed, `west:0` was whole by second 40 and `west:1` by 29. The servi
 - A trace keeps only a reconnect's first steps, so most of the longest waits are not broken down.
 - The first history was checked on the drivers while the second run's nodes started. That check ended before any phone enrolled.
 
+## The whole target
+
+The quarters gave each relay its share of the phones, but not of the thieves, the grants or the peers, and their faults covered four times the share of the mailboxes.
+**With all 400,000 phones on 60 relays, which targets does 0.7.0 meet, what do the slowest phones wait for, and what does a node need?** Only 60 relays and 3 authority nodes of four cores, with 36 drivers of eight, can answer that. It is also the first history from separate machines that the second checker reads.
+
 ## Slow machines on one, after the workers and the choice of a custodian
 
 `bench/muster slow --seed 7301` on one machine, three runs of each build in turn. That build also had a wider first placement, which has since been taken back. [The manual](../docs/performance.md#the-whole-fleet-on-slow-machines) has a later build's figures.
