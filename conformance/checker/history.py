@@ -122,6 +122,10 @@ class History:
         for event in self.events["link"]:
             for name in event["devices"]:
                 self.links[name].append(event)
+        self.moves: dict[str, list[Event]] = defaultdict(list)
+        for event in self.events["online"] + self.events["offline"]:
+            self.moves[event["device"]].append(event)
+        self.last_sent = {event["from"]: event["at"] for event in self.events["sent"]}
 
     def _requests(self, verb: str) -> dict[str | Edge, list[Request]]:
         def subjects(event: Event) -> list[str | Edge]:
@@ -190,11 +194,11 @@ class History:
 
     def left_before(self, device: str, by: int) -> int:
         """Since when it had surely not been connected. A sender may connect with no line that says so."""
-        moves = [each for kind in ("online", "offline") for each in self.events[kind] if each["device"] == device]
-        last = max((each for each in moves if each["at"] <= by), key=lambda each: each["at"], default=None)
+        moves = (each for each in self.moves[device] if each["at"] <= by)
+        last = max(moves, key=lambda each: each["at"], default=None)
         if last is None or last["ev"] == "online" or device in self.hostile:
             return NEVER
-        return int(max([last["at"], *(each["at"] for each in self.events["sent"] if each["from"] == device)]))
+        return int(max(last["at"], self.last_sent.get(device, 0)))
 
     def arrival(self, handed: Event) -> int:
         """When the bytes left the relay's host at the earliest: a slow link holds some 6 KB, and delays them."""
