@@ -8,7 +8,6 @@ use postern_wire::limits::{KNOCKS, KNOCKS_REMEMBERED, REVOKED_KNOCKS};
 use postern_wire::{Admission, BootTime, Call, DeviceId, DialNonce, IdSet, Knock, Precedence, PublicKey};
 
 use self::replays::Replays;
-use crate::custody::Directory;
 use crate::pacing::Allowances;
 use crate::view::View;
 
@@ -37,16 +36,16 @@ impl Callers {
         self.charge(view, DeviceId(knock.caller.0), knock.nonce)
     }
 
-    /// A device with an older pass, or whose card is not here, is refused. It comes back over TLS, with its card.
+    /// A device with an older pass, or with another `key` than its card has here, is refused. It comes back over TLS, with its card.
     pub(crate) fn judge_call(
         &mut self,
         view: View,
-        directory: &Directory,
+        key: PublicKey,
         call: &Call,
         on_tls_since: Option<BootTime>,
     ) -> Option<Admission> {
         let pass = view.pass_key?.pass(call.device);
-        if pass.check() != call.check || directory.card(call.device)?.key != Some(call.key) {
+        if pass.check() != call.check || key != call.key {
             return None;
         }
         let age_max = view.now - on_tls_since.unwrap_or(self.booted_at);

@@ -163,8 +163,9 @@ impl Delivering<'_> {
         }
         let Some(signed) = signed else {
             let device = caller.ok_or(Reason::Malformed)?;
-            let known = self.custody.directory().card(device).filter(|known| known.key == Some(key));
-            return Ok((device, known.ok_or(Reason::DirectoryBehind)?.partition));
+            let keeps = |partition| self.replicas.get(partition).is_some();
+            let known = self.custody.directory().caller(device, keeps).filter(|(known, _)| *known == key);
+            return Ok((device, known.ok_or(Reason::DirectoryBehind)?.1));
         };
         let card = pb::DeviceCard::unverified(signed).map_err(|_| Reason::Malformed)?;
         let device = DeviceId::parse(&card.device).map_err(|_| Reason::Malformed)?;

@@ -448,7 +448,9 @@ impl Node for Relay {
 
     fn called(&mut self, now: BootTime, call: &Call) -> Option<Admission> {
         let on_tls_since = self.sessions.on_tls_since(call.device);
-        self.callers.judge_call(self.ledger.view(now), self.custody.directory(), call, on_tls_since)
+        let keeps = |partition| self.replicas.get(partition).is_some();
+        let (key, _) = self.custody.directory().caller(call.device, keeps)?;
+        self.callers.judge_call(self.ledger.view(now), key, call, on_tls_since)
     }
 
     fn opened(

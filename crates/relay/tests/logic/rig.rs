@@ -28,6 +28,7 @@ struct Links {
     sent: Vec<(LinkId, Bytes)>,
     ended: Vec<LinkId>,
     paused: BTreeSet<LinkId>,
+    callers: BTreeMap<LinkId, postern_wire::DeviceId>,
     heard_at: Option<BootTime>,
     delay: Duration,
     is_backed_up: bool,
@@ -74,6 +75,9 @@ impl Network for Links {
     }
     fn is_backed_up(&self) -> bool {
         self.is_backed_up
+    }
+    fn caller(&self, link: LinkId) -> Option<postern_wire::DeviceId> {
+        self.callers.get(&link).copied()
     }
     fn trust(&mut self, _: LinkId) {}
     fn pause(&mut self, link: LinkId) {
@@ -473,6 +477,15 @@ impl Rig {
     pub(crate) fn connect_with_directory(&mut self, relay: usize, device: u8, directory: u64) -> Device {
         let link = self.open(relay, device);
         self.send(link, FromDevice::Hello(pb::Hello { directory, ..pb::Hello::new(Some(card(device))) }));
+        link
+    }
+
+    /// As after a call, whose Hello has no card.
+    pub(crate) fn connect_by_call(&mut self, relay: usize, device: u8) -> Device {
+        let links = &mut self.members[relay].links;
+        links.callers.insert(LinkId(links.last + 1), postern_wire::DeviceId([device; 16]));
+        let link = self.open(relay, device);
+        self.send(link, FromDevice::Hello(pb::Hello::new(None)));
         link
     }
 

@@ -84,6 +84,8 @@ pub(crate) struct Shelf {
 pub(crate) struct Directory {
     pub(super) edges: Table<GrantId, Box<Edge>>,
     pub(super) devices: Table<DeviceId, Device>,
+    /// What [`Self::caller`] needs of the cards that were dropped since the start.
+    departed: Table<DeviceId, (PublicKey, Partition)>,
     pub(super) shelves: IdMap<Partition, Shelf>,
     pub(super) indexes: Indexes,
     pub(crate) highest_number: u64,
@@ -134,7 +136,9 @@ impl Directory {
     /// A paper under a retired key may have been planted. Until the authority has signed it again, a grant
     /// counts as lapsed and a card names no key. Returns whether any waits for that.
     pub(super) fn retire_before(&mut self, oldest_signer: u32) -> bool {
-        self.oldest_signer = self.oldest_signer.max(oldest_signer);
+        if oldest_signer > self.oldest_signer {
+            (self.oldest_signer, self.departed) = (oldest_signer, Table::default());
+        }
         let is_retired = |record: &SignedRecord| record.signer < oldest_signer;
         let (cards, mut any) = (self.devices.values_mut().filter_map(|device| device.card.as_mut()), false);
         for card in cards.filter(|card| is_retired(&card.record)) {
@@ -203,6 +207,22 @@ impl Directory {
 
     pub(crate) fn card(&self, device: DeviceId) -> Option<&Card> {
         self.devices.get(&device)?.card.as_ref()
+    }
+
+    /// The key and the partition of a device that calls without its card.
+    ///
+    /// A device that was away while its mailbox moved calls its former custodians. If they refused it, it would have to
+    /// ask the way as a stranger, behind every thief. A dropped card may be outdated, so it is good only for showing the
+    /// way, and never for a partition that this relay `keeps`.
+    pub(crate) fn caller(
+        &self,
+        device: DeviceId,
+        keeps: impl Fn(Partition) -> bool,
+    ) -> Option<(PublicKey, Partition)> {
+        match self.card(device) {
+            Some(card) => Some((card.key?, card.partition)),
+            None => self.departed.get(&device).copied().filter(|(_, partition)| !keeps(*partition)),
+        }
     }
 
     pub(crate) fn incoming(&self, device: DeviceId) -> &[GrantId] {
@@ -325,6 +345,7 @@ impl Directory {
         };
         slot.take().into_iter().for_each(|old| card.record.succeed(store, old.record));
         let number = slot.insert(card).number;
+        self.departed.remove(&id);
         self.index_card(id, number);
         Ok(Some(id))
     }
@@ -402,10 +423,17 @@ impl Directory {
                 && device.outgoing.is_empty()
                 && device.card.as_ref().is_none_or(|card| !kept(card.partition))
         };
-        let cards = self.devices.extract_if(is_unneeded).filter_map(|device| device.card);
-        let count = cards.map(|card| card.record.free(store)).count();
+        let mut any = false;
+        for (id, device) in self.devices.extract_if(is_unneeded) {
+            let Some(card) = device.card else { continue };
+            if let Some(key) = card.key {
+                self.departed.insert(id, (key, card.partition));
+            }
+            card.record.free(store);
+            any = true;
+        }
         self.tidy_indexes();
-        count > 0
+        any
     }
 }
 

@@ -63,7 +63,7 @@ impl MailWriter<'_> {
 #[cfg(test)]
 mod tests {
     use postern_store::{Config, MemoryDisk, Store};
-    use postern_wire::{Header, Message, Place, TimeBounds, pb};
+    use postern_wire::{DeviceId, Header, Message, Place, PublicKey, TimeBounds, pb};
 
     use super::super::{Entry, Mail, record};
     use super::*;
@@ -109,5 +109,27 @@ mod tests {
         let bundles = [0, 1].map(|edge| directory[id(edge)].queue.as_ref().map(|queue| queue.bundles));
         assert_eq!((bundles, directory.count_edges(), directory.devices.len()), ([Some(1), None], 2, 4));
         assert_eq!(directory.shelved(1), [id(1)]);
+    }
+
+    #[test]
+    fn a_dropped_card_names_its_caller_only_for_a_partition_elsewhere_and_until_a_retirement() {
+        let (mut store, _) = Store::open(Box::new(MemoryDisk::new(0)), Config::default(), |_, _| ()).unwrap();
+        let (mut mail, device, key) = (Mail::default(), DeviceId([1; 16]), PublicKey([2; 32]));
+        let card = pb::DeviceCard {
+            device: device.to_bytes(),
+            signing_key: key.to_bytes(),
+            partition: 1,
+            ..Default::default()
+        };
+        let cards = vec![pb::Signed { payload: card.encode_to_vec().into(), ..Default::default() }];
+        let mut writer = mail.writer(&mut store);
+        writer.adopt(&pb::Directory { cards, ..Default::default() }).unwrap();
+        assert!(writer.forget_cards(&LettingGo::of_all_but(vec![true, false])));
+
+        assert!(mail.directory.card(device).is_none());
+        assert_eq!(mail.directory.caller(device, |kept| kept == 0), Some((key, 1)));
+        assert_eq!(mail.directory.caller(device, |_| true), None, "the phone may have been replaced since");
+        mail.directory.retire_before(1);
+        assert_eq!(mail.directory.caller(device, |_| false), None, "the card may have been planted");
     }
 }

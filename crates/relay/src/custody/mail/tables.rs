@@ -59,8 +59,8 @@ impl<K: Hash + Eq, V> Table<K, V> {
         self.0.iter_mut().flat_map(IdMap::values_mut)
     }
 
-    pub(super) fn extract_if(&mut self, picked: impl Fn(&V) -> bool + Copy) -> impl Iterator<Item = V> {
-        self.0.iter_mut().flat_map(move |shard| shard.extract_if(move |_, it| picked(it))).map(|(_, it)| it)
+    pub(super) fn extract_if(&mut self, picked: impl Fn(&V) -> bool + Copy) -> impl Iterator<Item = (K, V)> {
+        self.0.iter_mut().flat_map(move |shard| shard.extract_if(move |_, it| picked(it)))
     }
 }
 
