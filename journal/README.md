@@ -169,6 +169,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The national incident on separate machines](national-on-machines.md)
 - [Slow machines and distance, on one machine](slow-machines-on-one.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
+- [The targets that 0.7.0 misses, and why](missed-targets.md)
 - [Where the time went in 0.6.0, at full size](where-the-time-went-in-0.6.0.md)
 - [Where the national tail came from](the-national-tail.md)
 - [A relay on all its cores](workers.md)

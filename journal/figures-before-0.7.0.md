@@ -69,3 +69,72 @@ In the two quiet runs of 0.7.0, the slowest phones waited almost wholly at the s
 | `free`: nothing is held, and a bundle takes 15 µs of the relays' CPU | 0.15 (0.72) | 0.10 (0.26) | 0.10 (0.19) |
 | `crawling`: one relay has 0.08 of a core | 0.43 (1.4) | 4.7 (45) | 4.6 (56) |
 | `overload`: each relay has two thirds of the CPU that it needs | 206 (232) | 148 (166) | 176 (195) |
+
+## The incident on one machine, in turn with 0.6.0
+
+In `bench/harrowgate --relays-per-zone 3 --regions --incident-only --seed 81109`, 10,000 of 40,000 phones reconnect to nine relays, in regions 40 to 120 ms apart. Meanwhile 3,000 phones are revoked and relays fail.
+Release 0.6.0 took turns with `ba7f633f`, a build of 0.7.0, under one driver. The machine had 32 AMD EPYC cores and a warm cache, and all nodes shared its one disk. These runs stop after the incident, so no history was checked.
+
+| each run | 0.6.0 | `ba7f633f` | target |
+| --- | --- | --- | --- |
+| **Reconnect p99, s** | 2.0, 2.0, 2.3 | **0.90, 3.8, 3.0** | 1, **missed** |
+| The same, median | 0.14, 0.15, 0.13 | 0.12, 0.16, 0.13 | |
+| The same, longest | 2.8, 2.8, 3.2 | 1.8, 6.5, 5.3 | 5, **missed** |
+| Accept p99, s | 2.3, 2.4, 2.6 | 0.70, 7.9, 5.5 | 1, **missed** |
+| Live delivery p99, s | 1.6, 1.6, 1.7 | 0.70, 3.1, 1.6 | 2, **missed** once |
+| The revocation commits, s | 9.0, 9.0, 8.8 | 10.2, 9.4, 10.0 | 12, met |
+| Time that the cores waited for their host, s | 45, 11, 8 | 14, 36, 5 | |
+
+The newer build was the slower in two of the three turns. With another seed and on another machine, 0.6.0 had a reconnect p99 of 0.53 s. [The cause is not traced](bugs/custody-1381-a-late-tail-on-one-machine.md).
+
+A later build, `ba24d4f7`, played the same seed once with its data in memory (`TMPDIR=/dev/shm`). Its reconnect p99 was 0.54 s and its longest 1.0 s. The p99 of accepts was 0.35 s, and that of live deliveries 0.47 s.
+
+If the cut, the death and the old disk all fall on one mailbox's three relays, as in `bench/one-triple`, 0.6.0 had a p99 of 75 s.
+
+## Slow machines, in turn with 0.6.0
+
+In `bench/muster`, 29,000 phones come online within a minute at nine relays, in regions 40 to 120 ms apart. In its scene `slow`, each relay has four cores of 0.3 of this machine's speed, and one relay's are of 0.12.
+Release 0.6.0 took turns with `0012d5bd`, a build of 0.7.0, with seed 91526 on 32 cores, and with the data in memory (`TMPDIR=/dev/shm`). Every history passed.
+
+| each run | 0.6.0 | `0012d5bd` | target |
+| --- | --- | --- | --- |
+| **Reconnect p99, s** | 150, 105, 135 | **0.82, 0.71, 0.66** | 1, met |
+| The same, p50 | 93, 48, 68 | 0.16, 0.14, 0.11 | |
+| The same, longest | 174, 129, 160 | 7.3, 6.7, 4.6 | |
+| Accept p99, s | 106, 73, 77 | 0.39, 0.36, 0.29 | 1, met |
+| Live delivery p99, s | 126, 81, 89 | 0.32, 0.27, 0.34 | 1, met |
+| Relays' CPU for a bundle, µs | 39, 29, 32 | 18, 19, 14 | 8, **missed** |
+| Time that the cores waited for their host, s | 597, 68, 194 | 478, 283, 5 | |
+
+The other scenes ran once each. `free` and `overload` have no figure for 0.7.0 at this size.
+
+| p99 (longest), s | build | reconnect | accept | live delivery |
+| --- | --- | --- | --- | --- |
+| `free`: nothing is held, and a bundle takes 15 µs of the relays' CPU | 0.6.0 | 0.15 (0.72) | 0.10 (0.26) | 0.10 (0.19) |
+| `crawling`: one relay has 0.08 of a core | 0.6.0 | 0.43 (1.4) | 4.7 (45) | 4.6 (56) |
+| The same, in memory | `ba24d4f7`, of 0.7.0 | 0.44 (1.4) | 0.34 (2.4) | 0.25 (3.2) |
+| `overload`: each relay has two thirds of the CPU that it needs | 0.6.0 | 206 (232) | 148 (166) | 176 (195) |
+
+## Separate machines, before 0.7.0 played the whole target
+
+The target is the `national` workload: 400,000 phones and 200 million queued bundles on 60 relays. In [`bench/machines`](../bench/README.md#the-incident-on-separate-machines), each relay has four cores, 4 GB, 3,000 IOPS, 125 MiB/s and a cold cache, in regions 40 to 120 ms apart.
+Release 0.6.0 played all of it twice. `0012d5bd`, a build of 0.7.0, played a quarter of it twice, which gives each relay the same load. Every history passed the fleet's checker.
+
+| p99 (longest), s | 0.6.0, 60 relays, first run | The second run | `0012d5bd`, 15 relays, seed 81536 | Seed 81025 | target |
+| --- | --- | --- | --- | --- | --- |
+| **The incident: reconnect** | 3.3 (50) | 3.8 (42) | **1.4 (5.3)** | **5.1 (39)** | 1 (5), **missed** |
+| Accept | 1.9 (20) | 3.2 (38) | 0.47 (2.2) | 0.88 (7.4) | 1, met |
+| Live delivery | 3.5 (20) | 12 (39) | 0.79 (11) | 4.9 (30) | 2, **missed** once |
+| **Everyone comes online: reconnect** | 19 (68) | 2.4 (48) | 1.0 (9.8) | 0.73 (3.5) | 1, just **missed** once |
+| Accept | 12 (67) | 2.4 (22) | 0.30 (0.84) | 0.19 (0.49) | 1, met |
+| **A region fails and all redial: reconnect** | 2.0 (6.0) | 1.1 (3.7) | 0.44 (2.2) | 0.44 (2.4) | 1, met |
+| Accept | 3.9 (12) | 3.2 (11) | 2.2 (5.6) | 2.1 (6.9) | 1.5, **missed** |
+| The relays' CPU that hosts took in the incident: mean; most | | | 4%; 11% | 9%; 56% | |
+| The same, while everyone came online | | 17%; 60% | 10%; 42% | 7%; 24% | |
+
+The columns do not compare the builds, since the machines and the size differ. Processors differed by a factor of up to 2 within a run, and traffic crossed tunnels that used the machines' own cores.
+In the runs of 0.7.0, the revocation took 11.6 and 10.8 s for a target of 12, and a relay reached 1.6 GB of memory and 6.8 GB of disk.
+In the better incident, half of the slowest phones had only a distant relay left. In the worse one, nearly all had a relay that had just taken over a dead one's mailboxes, and whose host took over half of its CPU. [Where the time goes](where-the-time-goes.md#the-quarter-again) has the causes.
+
+With 1,000 idle relays on 36 machines, no lease was over 2.5 s old, and a relay used 0.7% of a core. `postern revoke` took 2.2 s (2.9 at worst), for a target of 1.
+[The journal](national-on-machines.md) has the method, and a power cut of every node that lost no accepted bundle.

@@ -52,7 +52,7 @@ That was not enough where a sender had 20 bodies in line: a phone came to the sl
 
 ## Figures
 
-[The manual](../docs/performance.md#thin-links-between-zones) has the main ones. These ran once each, with five other runs beside them, on a machine with a load of 100 to 140:
+[The manual](../docs/performance.md#thin-links-between-zones) has the main ones. Before the pacing, three runs on three relays had an accept p99 of 54 to 58 s, a delivery p99 of 67 to 87 s, and revocations of up to 75 to 93 s. The large bundles took 77 to 95 s, and over four times their size. These ran once each, with five other runs beside them, on a machine with a load of 100 to 140:
 
 | `bench/zones/run` | small bundles accepted, p50 and p99, s | the last large one, s | times their size, with headers |
 | --- | --- | --- | --- |

@@ -8,6 +8,8 @@ The answer decides whether to give each relay less to do, to move the slow ones'
 
 Release 0.6.0 [answered it at full size](where-the-time-went-in-0.6.0.md): the tail came from one thread on a slow machine, while other cores were idle.
 
+[The whole target](#the-whole-target) has the latest answer. The sections before it are about a quarter of the fleet.
+
 ## The question for 0.7.0
 
 0.7.0 has worker threads, and phones that choose the quickest custodian. One machine can only imitate a slow host, by a quota that stops and starts its threads.
@@ -287,6 +289,86 @@ With the new seed, `west:0` was whole by second 40 and `west:1` by 29. The servi
 
 The quarters gave each relay its share of the phones, but not of the thieves, the grants or the peers, and their faults covered four times the share of the mailboxes.
 **With all 400,000 phones on 60 relays, which targets does 0.7.0 meet, what do the slowest phones wait for, and what does a node need?** Only 60 relays and 3 authority nodes of four cores, with 36 drivers of eight, can answer that. It is also the first history from separate machines that the second checker reads.
+
+`0e53486da` played it once with seed 81710, by the quarters' steps. That took 29 minutes and 260 core-hours. [The manual](../docs/performance.md#the-incident-on-separate-machines) has the figures and the stolen CPU.
+All 216 parts of the history passed the fleet's checker. The second checker passed the 54 parts that it had finished when the machines were given back. It first needed an index, since it went through every phone's comings and goings for each reported edge.
+
+**The incident and the muster miss, and their p99 measure the drivers.** Hosts took 40 to 60% of several drivers' cores, whose phones' mail then lay unread for seconds.
+Four such drivers had 838 of the incident's slowest 1,000 phones. Two had all 2,900 of the muster's, and 26,100 of its 26,900 accepts of over a second. So 11,000 phones are too many for eight cores on such hosts.
+
+**The drivers that kept up miss too.** We count those whose own lag had a p99 of under 50 ms, or 10 ms in the redial. The first driver's own figures are not kept apart, so it is left out.
+
+| | such drivers | their own reconnect p99, s: least; median; most | their accept p99: median |
+| --- | --- | --- | --- |
+| The incident | 27 | 1.1; 1.3; 1.9 | 0.53 |
+| The muster | 24 | 0.85; 1.2; 1.6 | 0.36 |
+| The redial | 24 | 0.59; 0.70; 1.2 | 1.6 |
+
+### The incident's slowest 1%, on those drivers
+
+| what they waited for | phones | over 5 s | median, s | longest |
+| --- | --- | --- | --- | --- |
+| They were sent on as `busy`. Most were due in the first 20 s | 342 | 3 | 1.6 | 22.5 |
+| Their custodians were the relay on the old disk, the one that hung, and `west:10` | 159 | 49 | 4.4 | 8.1 |
+| Nothing went wrong, but their mail came slowly. Most came in the first rush | 131 | 0 | 1.5 | 4.6 |
+| They were told `checkpoint_stale`. The longest knew no other present custodian | 61 | 15 | 1.8 | 22.4 |
+| They had to ask the way. Most knew only former custodians | 45 | 26 | 7.9 | 192 |
+
+- **Sending on costs more than it saves.** In the muster it was 1,544 of the slowest 1,925 phones. A typical one is told `busy` at once by its own zone, and then takes 1.2 s from a zone that is 120 ms away.
+- **With one relay hung and one refilling, the third stalls.** In the traces that we read, `west:10` welcomed the phone, and then sent no mail for 1 to 4 s. The phone dialled `north:0`, which sent it on three or four times, though nobody else could serve it. We think that `west:10` was waiting for its two peers, but have not traced that.
+- **The longest waits were behind the thieves.** That is [custody-1660](bugs/custody-1660-all-custodians-are-former-ones.md), and it is fixed.
+- **The heir's tail did not show.** Phones were told `not_whole` 9 times, against thousands in two of the quarters.
+- Starved drivers had 7,700 or more of the 13,400 accepts of over a second. One sender had 1,800, in [a stall of 46 s](bugs/phone-1661-a-few-phones-stall-for-a-minute.md). No other accept took over 10 s.
+- Half of the live deliveries of over 2 s had waited for their accept. Over half went to two recipients, which we take for hubs, and about half were due just after the death or the restart.
+
+In the redial, 47% of the accepts of over a second, and 90% of the live deliveries of over 2 s, were due in the first 10 s. The longest were due in the very first second. The other slow accepts came in bursts, and three relays had a quarter of them all.
+The lists of slow bundles lack about a tenth of the history.
+
+### The revocation
+
+Revoking 30,000 phones took 19.9 s, where 0.6.0 took 9.7 s. The relays that we looked at applied it within a second. It commits once the leases of the relays that are cut off have run out, at about second 20 of the incident.
+From second 20 to 30 the leader's helper threads then used a whole core, and the answer came at second 29.9. By reading, it waits for each phone's signed card to reach the relays, and for up to a lease more if some relay is silent. Which of those two took the 10 s is not traced. Neither lets a revoked phone collect.
+
+### What this run cannot say
+
+- It is one run, on hosts that took more than in the quarters. So it does not compare builds.
+- Fixes that came after `0e53486da` are not in it.
+- The incident's `settle` took 130 s for one phone. Repair went on meanwhile, so `recovery` says nothing about its length.
+
+### Its tables
+
+#### Time, in seconds
+
+| phase | took | limit | by its schedule | by the cores | by the disks | half of the relays done | 90% | the last | the tail |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up | 282 |  |  |  |  |  |  |  |  |
+| `fill` | 415.9 | 35.4 | 0.0 | 29.2 | 35.4 | 145.9 | 266.3 | 266.3 | 0.0 |
+| `connect` | 11.8 | 10.0 | 10.0 | 0.1 | 0.0 | 10.1 | 10.1 | 10.5 | 0.4 |
+| `steady` | 61.7 | 60.0 | 60.0 | 0.2 | 0.1 | 60.1 | 60.1 | 60.2 | 0.1 |
+| `lead-in` | 66.3 | 66.0 | 66.0 | 0.2 | 0.1 | 66.1 | 66.2 | 66.3 | 0.1 |
+| `incident` | 205.8 | 75.0 | 75.0 | 1.4 | 3.8 | 75.1 | 75.3 | 205.4 | 130.1 |
+| `recovery` | 2.6 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `muster` | 84.1 | 60.0 | 60.0 | 2.6 | 7.1 | 81.4 | 82.6 | 83.8 | 1.2 |
+| `redial` | 67.9 | 60.0 | 60.0 | 0.4 | 0.1 | 60.5 | 60.9 | 61.3 | 0.4 |
+| `return` | 24.9 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `finale` | 77.7 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| All phases | 1019 | 366 |  |  |  |  |  |  |  |
+
+#### Relays: shares of all cores, until 90% of the relays were done
+
+| phase | computing | sending, in calls | sending, outside Postern | disk | stolen | idle, for one thread | idle, for messages | idle, for a batch | idle, for a thread | idle, for the disk | idle, for a fault | the busiest thread ran: median; most |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up | 2% | 1% | 6% | 1% | 7% | 12% | 67% | 1% | 4% | 0% | 0% | 14%; 25% |
+| `fill` | 8% | 2% | 13% | 5% | 9% | 25% | 26% | 10% | 1% | 0% | 0% | 41%; 65% |
+| `connect` | 5% | 2% | 12% | 5% | 11% | 22% | 33% | 1% | 9% | 1% | 0% | 33%; 73% |
+| `steady` | 5% | 2% | 14% | 5% | 13% | 20% | 17% | 20% | 5% | 1% | 0% | 31%; 65% |
+| `lead-in` | 4% | 2% | 14% | 3% | 16% | 21% | 17% | 19% | 1% | 0% | 2% | 36%; 65% |
+| `incident` | 11% | 4% | 21% | 3% | 13% | 24% | 1% | 18% | 0% | 0% | 2% | 54%; 91% |
+| `recovery` | 7% | 3% | 11% | 4% | 15% | 21% | 6% | 27% | 5% | 0% | 0% | 36%; 77% |
+| `muster` | 13% | 4% | 23% | 5% | 14% | 26% | 0% | 14% | 0% | 0% | 0% | 65%; 88% |
+| `redial` | 8% | 2% | 19% | 3% | 11% | 19% | 0% | 13% | 0% | 0% | 24% | 52%; 82% |
+| `return` | 13% | 3% | 15% | 6% | 17% | 27% | 0% | 17% | 1% | 0% | 0% | 61%; 84% |
+| `finale` | 10% | 3% | 16% | 5% | 15% | 25% | 3% | 24% | 0% | 0% | 0% | 47%; 76% |
 
 ## Slow machines on one, after the workers and the choice of a custodian
 

@@ -207,6 +207,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1380 | **open** | [in the incident, phones wait for a relay that has just inherited their mailboxes (open)](custody-1380-heirs-in-the-incident.md) |  |
 | custody-1381 | **open** | [on one machine, the incident has a tail of seconds late in its minute (open)](custody-1381-a-late-tail-on-one-machine.md) |  |
 | custody-1601 | closed | [a new custodian kept a phone waiting, with no word](custody-1601-newcomer-keeps-a-phone-waiting.md) | `a_newcomer_that_may_hand_nothing_over_yet_tells_the_phone_that_it_is_delayed` |
+| custody-1660 | closed | [a phone that knew only former custodians waited for minutes behind the thieves](custody-1660-all-custodians-are-former-ones.md) | `a_former_custodian_shows_a_caller_the_way_ahead_of_strangers`, `a_dropped_card_names_its_caller_only_for_a_partition_elsewhere_and_until_a_retirement` |
 | custody-1680 | **open** | [a relay's crash just after another's death keeps phones *delayed*, though its disk is intact (open)](custody-1680-a-crash-beside-a-death-delays-phones.md) | [test_lost_custodians](../../regressions/tests/test_lost_custodians.py) |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
@@ -617,6 +618,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1252 | closed | [no room was held for records that a merge carries](phone-1252-no-room-held-for-carried-records.md) | `nor_does_sweeping_the_records_that_a_merge_has_carried` |
 | phone-1600 | closed | [a notice called a joiner no member](phone-1600-notice-calls-a-joiner-no-member.md) | `no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block` |
 | phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
+| phone-1661 | **open** | [at full size, a few connected phones stalled for 40 to 75 s (open)](phone-1661-a-few-phones-stall-for-a-minute.md) |  |
 | phone-1681 | limit | [a validity can end up to 6 s early, where the manual said 4 s](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |

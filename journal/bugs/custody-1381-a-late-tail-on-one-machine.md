@@ -1,6 +1,6 @@
 # custody-1381: on one machine, the incident has a tail of seconds late in its minute (open)
 
-**Found by** [three turns of the incident](../../docs/performance.md#the-incident-on-one-machine) with seed 81109. `ba7f633f` had a reconnect p99 of 0.90, 3.8 and 3.0 s, and 0.6.0 had 2.0, 2.0 and 2.3 s.
+**Found by** [three turns of the incident](../figures-before-0.7.0.md#the-incident-on-one-machine-in-turn-with-060) with seed 81109. `ba7f633f` had a reconnect p99 of 0.90, 3.8 and 3.0 s, and 0.6.0 had 2.0, 2.0 and 2.3 s.
 Earlier turns with another seed, on another machine, had given 0.53 s for 0.6.0. A build of 0.7.0 with the spread placement had 0.59 to 0.66 s there, and 7.2 to 7.5 s at most.
 
 **What is known.** In all six runs the slowest phone was due between seconds 45 and 60. In five, the slowest 1% waited mostly before dialling another custodian, and the slowest did so for 0.9 to 1.6 s at a time.
