@@ -296,13 +296,13 @@ All 216 parts of the history passed the fleet's checker. The second checker pass
 **The incident and the muster miss, and their p99 measure the drivers.** Hosts took 40 to 60% of several drivers' cores, whose phones' mail then lay unread for seconds.
 Four such drivers had 838 of the incident's slowest 1,000 phones. Two had all 2,900 of the muster's, and 26,100 of its 26,900 accepts of over a second. So 11,000 phones are too many for eight cores on such hosts.
 
-**The drivers that kept up miss too.** We count those whose own lag had a p99 of under 50 ms, or 10 ms in the redial. The first driver's own figures are not kept apart, so it is left out.
+**The drivers that kept up miss too.** We count those whose own lag had a p99 of under 50 ms. The first driver's own figures are not kept apart, so it is left out.
 
 | | such drivers | their own reconnect p99, s: least; median; most | their accept p99: median |
 | --- | --- | --- | --- |
 | The incident | 27 | 1.1; 1.3; 1.9 | 0.53 |
 | The muster | 24 | 0.85; 1.2; 1.6 | 0.36 |
-| The redial | 24 | 0.59; 0.70; 1.2 | 1.6 |
+| The redial | 31 | 0.59; 0.71; 1.2 | 1.7 |
 
 ### The incident's slowest 1%, on those drivers
 

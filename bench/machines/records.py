@@ -20,6 +20,8 @@ class Machine:
         self.cores: int = described["cores"]
         self.speed: float = described["speed"]
         self._samples, self._faults = read_lines(logs / "usage.log"), read_lines(logs / "faults.jsonl")
+        report = logs / "report.json"
+        self.report: Json | None = json.loads(report.read_text()) if report.exists() else None
 
     def shares(self, since: float, until: float) -> dict[str, float]:
         """Of all cores' time. The idle part is dealt out by what the busiest thread was doing."""
@@ -43,6 +45,14 @@ class Machine:
         spent = self._spent(since, until)
         seconds = max(spent["at"], 1)
         return {name.removeprefix(THREAD): it / seconds for name, it in spent.items() if name.startswith(THREAD)}
+
+    def most(self, name: str) -> float:
+        return float(max(sample[name] for sample in self._samples))
+
+    def most_cores(self, seconds: int) -> float:
+        """That Postern's threads used together, in any span of so many seconds."""
+        starts = range(round(self._samples[0]["at"]), round(self._samples[-1]["at"]) - seconds)
+        return max((sum(self.threads(start, start + seconds).values()) for start in starts), default=0)
 
     def is_out(self, at: float) -> bool:
         """Whether a fault was in force. A relay counts as up from its start, even before it has caught up."""

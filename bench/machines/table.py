@@ -1,7 +1,6 @@
 """Prints where the time of a run on separate machines went, as Markdown. `bench/README.md` says how it counts."""
 
 import argparse
-import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -14,7 +13,9 @@ LIVE_BUNDLE, RECONNECT, DRAINED_BUNDLE, DISK_BYTES_A_SECOND, COPIES = 35e-6, 150
 # How far a relay must be from the median one, for that to count as a cause.
 STOLEN_MIN, SLOWER_MAX, MORE_WORK_MIN, ONE_THREAD_MIN = 0.2, 0.75, 1.5, 0.85
 LAST_SECONDS, LAST_SHOWN, AWAITED_SHOWN, STEPS_SHOWN = 30, 6, 4, 5
-SERVING_THREAD, LOOK_MS = "postern-worker", 50
+SERVING_THREAD, LOOK_MS, PEAK_SECONDS = "postern-worker", 50, 10
+# A driver that began its events later than this, at the p99, has measured itself.
+KEPT_UP_LAG_MS = 50
 BUSY = {"computing": "computing", "socket_calls": "sending, in calls", "packets": "sending, outside Postern"}
 BUSY |= {"disk": "disk", "stolen": "stolen"}
 COLUMNS = BUSY | {wait: "idle, " + wait.replace("_", " ") for wait in WAITS}
@@ -184,9 +185,37 @@ def show_relays(phases: list[Phase], relays: list[Machine]) -> None:
     show(title, ("relay", "processor, over the median", *(f"`{it.name}`" for it in phases)), rows)
 
 
+def show_drivers(phases: list[Phase], reports: list[Json]) -> None:
+    def row(phase: Phase) -> list[str]:
+        own = [it for report in reports for it in report["phases"] if it["name"] == phase.name]
+        kept_up = [it for it in own if it["driver_lag"]["p99_ms"] < KEPT_UP_LAG_MS]
+        waits = ([it[kind]["p99_ms"] / 1e3 for it in kept_up] for kind in kinds)
+        spreads = ("; ".join(f"{pick(it):.2f}" for pick in (min, median, max) if it) for it in waits)
+        return [f"`{phase.name}`", f"{len(kept_up)} of {len(own)}", *spreads]
+
+    kinds = "reconnect", "accept", "live_delivery"
+    title = "The drivers that kept up, but for the first: the least, median and greatest of their own p99, in seconds"
+    show(title, ("phase", "drivers", *(kind.replace("_", " ") for kind in kinds)), map(row, phases))
+
+
+def show_needs(phases: list[Phase], by_role: dict[str, list[Machine]]) -> None:
+    def stolen(machines: list[Machine], phase: Phase) -> str:
+        shares = [it.shares(phase.start, phase.start + phase.report["scheduled_s"])["stolen"] for it in machines]
+        return f"{mean(shares):.0%}; {max(shares):.0%}"
+
+    def row(role: str, machines: list[Machine]) -> list[str]:
+        sizes = (f"{max(it.most(name) for it in machines) / 1e9:.1f}" for name in ("memory", "disk"))
+        cores = f"{max(it.most_cores(PEAK_SECONDS) for it in machines):.1f}"
+        return [role, cores, *sizes, *(stolen(machines, phase) for phase in phases)]
+
+    head = "role", f"cores, over {PEAK_SECONDS} s", "GB of memory", "GB of disk", *(f"`{it.name}`" for it in phases)
+    title = "The most that one machine used, and the mean and greatest share that was stolen"
+    show(title, head, (row(role, machines) for role, machines in by_role.items()))
+
+
 def main(logs: Path) -> None:
     machines = {it.name: it for it in map(Machine, (file.parent for file in logs.rglob("machine.json")))}
-    reports = [json.loads(file.read_text()) for file in logs.rglob("report.json")]
+    reports = [it.report for it in machines.values() if it.report]
     if not machines or not reports:
         raise SystemExit(f"{logs} must hold the folder of logs of every machine, with the first driver's report.json")
     # Only the first driver's report covers all shares.
@@ -205,6 +234,8 @@ def main(logs: Path) -> None:
     show_last(phases)
     show_awaited(phases)
     loaded = [it for it in phases if it.report["reconnect"]["count"] and it.report["accept"]["count"]]
+    show_drivers(loaded, [it for it in reports if it is not report])
+    show_needs(loaded, by_role)
     show_faults_met(loaded)
     show_setbacks(phases)
     show_relays(loaded, by_role["relay"])
