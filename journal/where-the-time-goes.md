@@ -315,10 +315,10 @@ Four such drivers had 838 of the incident's slowest 1,000 phones. Two had all 2,
 | They had to ask the way. Most knew only former custodians | 45 | 26 | 7.9 | 192 |
 
 - **Sending on costs more than it saves.** In the muster it was 1,544 of the slowest 1,925 phones. A typical one is told `busy` at once by its own zone, and then takes 1.2 s from a zone that is 120 ms away.
-- **With one relay hung and one refilling, the third stalls.** In the traces that we read, `west:10` welcomed the phone, and then sent no mail for 1 to 4 s. The phone dialled `north:0`, which sent it on three or four times, though nobody else could serve it. We think that `west:10` was waiting for its two peers, but have not traced that.
+- **With one relay hung and one refilling, the third stalls.** In the traces that we read, `west:10` welcomed the phone, and then sent no mail for 1 to 4 s. The phone dialled `north:0`, which sent it on three or four times, though nobody else could serve it. `west:10` had no line, and its serving thread used 0.55 of a core. We think that it was waiting for its two peers, but have not traced that.
 - **The longest waits were behind the thieves.** That is [custody-1660](bugs/custody-1660-all-custodians-are-former-ones.md), and it is fixed.
 - **The heir's tail did not show.** Phones were told `not_whole` 9 times, against thousands in two of the quarters.
-- Starved drivers had 7,700 or more of the 13,400 accepts of over a second. One sender had 1,800, in [a stall of 46 s](bugs/phone-1661-a-few-phones-stall-for-a-minute.md). No other accept took over 10 s.
+- Starved drivers had 8,200 of the 13,400 accepts of over a second. One sender had 1,800, in [a stall of 46 s](bugs/phone-1661-a-few-phones-stall-for-a-minute.md). No other accept took over 10 s.
 - Half of the live deliveries of over 2 s had waited for their accept. Over half went to two recipients, which we take for hubs, and about half were due just after the death or the restart.
 
 In the redial, 47% of the accepts of over a second, and 90% of the live deliveries of over 2 s, were due in the first 10 s. The longest were due in the very first second. The other slow accepts came in bursts, and three relays had a quarter of them all.
