@@ -6,10 +6,11 @@
 
 | target | measured | cause |
 | --- | --- | --- |
-| The incident: reconnect p99 of 1 s | 4.3 s | Drivers that had lost half of their cores. Without them it is about 1.3 s, and nearly half of those phones were sent on to a farther zone. [The classes](where-the-time-goes.md#the-whole-target) |
+| The incident: reconnect p99 of 1 s | 4.3 s | Drivers that had lost half of their cores. Without them it is about 1.3 s, and nearly half of those phones were sent on to a farther zone, which [has changed since](the-price-of-distance.md). [The classes](where-the-time-goes.md#the-whole-target) |
 | Its longest, 5 s | 192 s | [The phone knew only former custodians](bugs/custody-1660-all-custodians-are-former-ones.md), which is fixed. Phones whose only working relay was refilling another took up to 8 s |
 | Everyone comes online: reconnect and accept p99 of 1 s | 10.2 and 2.5 s | Two starved drivers. The others had about 1.2 and 0.36 s, and four in five of their slowest were sent on |
 | A zone dies: accept p99 of 1.5 s | 2.2 s | Half of the slow accepts were due in the first 10 s, while senders found their relay dead and moved. Why that takes so long is not traced. The rest came in bursts at a few relays |
+| No phone stalls | 40 to 75 s, for a few that were connected | [Not traced](bugs/phone-1661-a-few-phones-stall-for-a-minute.md) |
 | The revocation of 30,000 in 12 s | 19.9 s | Half is the wait for the leases of relays that are cut off. [Then the answer waits for the phones' cards](where-the-time-goes.md#the-revocation) |
 | The incident on one disk: reconnect, accept and live delivery | Up to 3.8, 7.9 and 3.1 s | [Not traced](bugs/custody-1381-a-late-tail-on-one-machine.md). We suspect the shared disk |
 | An election beside a slow disk stops deliveries for 4 s | 4.8 s | It took 3.7 s with no revocation under way. [The other second is not traced](elections.md) |

@@ -314,7 +314,7 @@ Four such drivers had 838 of the incident's slowest 1,000 phones. Two had all 2,
 | They were told `checkpoint_stale`. The longest knew no other present custodian | 61 | 15 | 1.8 | 22.4 |
 | They had to ask the way. Most knew only former custodians | 45 | 26 | 7.9 | 192 |
 
-- **Sending on costs more than it saves.** In the muster it was 1,544 of the slowest 1,925 phones. A typical one is told `busy` at once by its own zone, and then takes 1.2 s from a zone that is 120 ms away.
+- **Sending on costs more than it saves.** In the muster it was 1,544 of the slowest 1,925 phones. A typical one is told `busy` at once by its own zone, and then takes 1.2 s from a zone that is 120 ms away. Relays have [since learnt to count that distance](the-price-of-distance.md).
 - **With one relay hung and one refilling, the third stalls.** In the traces that we read, `west:10` welcomed the phone, and then sent no mail for 1 to 4 s. The phone dialled `north:0`, which sent it on three or four times, though nobody else could serve it. `west:10` had no line, and its serving thread used 0.55 of a core. We think that it was waiting for its two peers, but have not traced that.
 - **The longest waits were behind the thieves.** That is [custody-1660](bugs/custody-1660-all-custodians-are-former-ones.md), and it is fixed.
 - **The heir's tail did not show.** Phones were told `not_whole` 9 times, against thousands in two of the quarters.
