@@ -160,5 +160,5 @@ In Chromium, the app of 0.6.0 also updated itself with read, unread and unsent m
 
 ## Installing
 
-The demo passes from a fresh clone, from the Debian package and after `cargo install --git`. The last two ran with no checkout in sight. With each, an SOS reached an officer's page in Chromium, the console opened, and a stolen phone got nothing.
+Both commands of the README pass in a fresh clone, `./test` with 2,046 tests. The demo also passes from the Debian package and after `cargo install --git`. Those two ran with no checkout in sight. With each, an SOS reached an officer's page in Chromium, the console opened, and a stolen phone got nothing.
 The package was installed on a clean system and over that of 0.6.0, served the app, and was purged. The machine has no running systemd, so each unit's command ran under its user and capabilities, but not in its sandbox. `systemd-analyze verify` passes the units.
