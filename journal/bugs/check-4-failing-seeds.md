@@ -83,3 +83,7 @@ Of 400 fresh seeds of [that model](../interrupted-commands.md) from 420001000, e
 | 420001172 | A limited key's sync is refused, after its first try has let mail pass | A restore brought a return back without its card, so the device was no longer in that key's mission |
 | 420001174 | A sync reopens two edges fewer than the model does | Not found |
 | 420001287 | An edge stays held after a sync's repeat | A restore brought its hold back, and lost the part that reopened it |
+
+Of the next 200, three failed and are not traced: 420001411, 420001571 and 420001597. Two end with a limited key's sync that is refused after a restore, and one of those has let mail pass half way, as in 420001172. In the third, mail stays held.
+
+Seed 420000602 of the plain model is not traced either. After `suspend --issued-by`, a replacement and resumptions by name, two edges are closed that the model has open.
