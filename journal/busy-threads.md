@@ -1,5 +1,7 @@
 # A relay whose thread is behind
 
+Since 0.7.0, a busy relay [sends phones on to a quicker custodian](quickest-custodian.md), where below they leave by themselves, and [workers](workers.md) do a part of its thread's work.
+
 ## The problem
 
 The incident's reconnect p99 was 0.7 to 1.5 s on a quiet host and 24 s on a busy one. At three times its capacity a relay's goodput halved, and `status` said that all was well.

@@ -1,5 +1,7 @@
 # A restore is one closed step
 
+Since 0.7.0, [an authority that is restored from a backup waits for an operator](kept-requests.md) before it delivers, where below it opens by itself.
+
 ## Problem
 
 Of 26 traced bugs, 14 were restores, 8 of them crossed with keys. The leader opened after hearing half of the relays, so a second history could arrive at any later

@@ -1,5 +1,7 @@
 # The device's store: an ordered map that is the only truth
 
+[Blocks](device-blocks.md) have since replaced the row for each record, and since 0.7.0 [a rescue](rescuing-a-store.md) mends the damage that made calls fail for good.
+
 ## The problem
 
 One set of rules has to run on SQLite in a phone, in memory for 40,000 simulated devices, and in several

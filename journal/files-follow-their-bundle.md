@@ -1,5 +1,7 @@
 # A file has its bundle's promises
 
+Since 0.7.0, [a receipt always waits for its slips](receipts-wait-for-slips.md), where below it follows them at once, and [some files end by other rules](ends-of-files.md).
+
 [The lane for files](files.md) got the gate, repair and erasure for nothing. What it did not get was its bundle's *fate*: the sender decided by itself when to stop a file, and only a bundle that was soon freed named it.
 Plain use then destroyed accepted files (file-1, file-2, file-21), or left them without an end (file-5, file-12, file-18).
 

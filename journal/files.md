@@ -1,5 +1,7 @@
 # Files: a second lane that the recipient pulls
 
+[Later rules](files-follow-their-bundle.md) have replaced the way in which a file is stopped, and [since 0.7.0](floor-at-0.6.md#cards-that-say-less) none ends as `unsupported`.
+
 A payload ends at 16 MiB, lives in memory, and holds up every later bundle of its edge. Maps and films need 1 GiB, and must not delay an order.
 They must also stop at a revocation exactly as bundles do. [Files](../docs/device-library.md#files) and the [protocol](../docs/protocol.md#files) have the result.
 

@@ -1,5 +1,7 @@
 # One kind of membership
 
+[Acts and grounds](acts-and-grounds.md) have since replaced the suspensions by zone, and [typed records](typed-operations.md) the reading of the audit trail.
+
 **The rule.** Whoever is in a mission before a change and out after it is named in that change's revocation, however she came to be in.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The gateway: one commit for many callers, and the store as the only truth
 
+In 0.7.0, [a cursor for each consumer](gateway-consumers.md) replaced the single reader, and [one rule for slips](receipts-wait-for-slips.md) replaced the gateway's own wait for files.
+
 A trial of 0.4.0 as an adopter needed a home-made HTTP layer, threads and a journal to dispatch. From Node, through the commands, 100 sends took 13 to 17 s.
 The targets were 10,000 small orders a second, under 2 ms added to one, and nothing lost or repeated when either side is killed.
 

@@ -1,5 +1,7 @@
 # Hubs: work for what changed, not for every grant
 
+In 0.7.0, [narrowed comparisons](narrowed-merges.md) replaced the relay's walks over all of a hub's edges.
+
 ## The problem
 
 A dispatch server has grants to and from 40,000 phones. In 0.1.0 its next order after a renewal took 346 s. The

@@ -1,5 +1,7 @@
 # Keys and repeats
 
+In 0.7.0, [one kind of stored operation](typed-operations.md#one-operation) replaced the notes of requests that made no revocation.
+
 **The problem.** The admin API hashes an `Idempotency-Key`, the operator and the body into a request id. The authority knew an id only by the revocation that bore it, and answered a known one with that revocation. That left two holes. An id that was known said *committed* whatever had happened since (permit-209). An id that had made no revocation was not known at all (permit-210).
 
 ## A late repeat and a reused key are the same bytes

@@ -1,5 +1,7 @@
 # Long jobs, and what waits for them
 
+Since 0.7.0, [a hub's edges change in parts too](hubs-in-parts.md), where below one device's edges are never split.
+
 ## The problem
 
 An adopter's trial set 1,200 missions that one device led, with 40,000 members in three missions each. That took 165 s. Meanwhile `mission leave` gave up after 30 s and blamed a silent leader,

@@ -1,5 +1,7 @@
 # A mission is an address that the gate checks
 
+Phones on 0.2.0, whose orders have a section below, [are now turned away](floor-at-0.6.md), and since 0.7.0 [a relay stores why it admitted an order](stored-grounds.md).
+
 ## The problem
 
 In 0.2.0 `send --mission` turned a mission into names on the phone, and the gate knew only edges. hq leads ridge and harbour, so its edge to cy outlasts her move

@@ -1,5 +1,7 @@
 # Overload costs time, and never progress
 
+Since 0.7.0, [the line also waits for the thread, and its phones can be sent on to a quicker custodian](quickest-custodian.md), where below only the disk holds it up.
+
 Figures are from `bench/cold --scale 0.34` on one 32-core machine that was busy with builds, so they are a guide.
 Each of three relays holds 1.06 million copies, and the kernel caps its reads at 3,000 and 125 MiB a second. 1,020 phones collect 667 bundles each.
 The records still lay in the order of arrival. That cap does not count writes, so the budget that reads share with fsyncs on a rented disk was not measured.

@@ -1,5 +1,7 @@
 # A person is not a name
 
+Since 0.7.0, a row without an id no longer moves a phone to another mission: [it is kept out](doubt-holds-mail.md#namesakes).
+
 **Problem.** A roster's rows were matched to devices by name. Two employees of one name got one device, and a new hire with a leaver's name brought the leaver's phone back (F4).
 Among 40,000 people, namesakes are certain, so refusing them would stop every nightly sync.
 

@@ -1,5 +1,7 @@
 # Which bundles a new grant may carry
 
+In 0.7.0, [a floor that is fixed at queueing](clocks-and-new-grants.md) replaced the way in which a sender decides that its bundle is newer than a revocation.
+
 "The old bundles stay dead" is easy for a relay: a regrant has a new id. The hard part is the sender's outbox. A phone that
 is offline goes on addressing the old grant, both before the revocation and after the regrant. The first kind must never go.
 The second kind is a valid send, and refusing it is a wrong answer too. Only time tells them apart.

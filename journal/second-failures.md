@@ -1,5 +1,7 @@
 # A zone is down, and then something else
 
+In 0.7.0, [shorter elections](elections.md) replaced the standstill that is called *not solved* below, and [kept requests](kept-requests.md) replaced the brake.
+
 All figures are from `bench/zones/run SCENE --mbit-s 0`, in the dev profile, with four to nine runs at once on 12 cores. Every history passed the checker.
 
 ## The other authority follower has a slow disk

@@ -1,5 +1,7 @@
 # The serving thread in the incident
 
+In 0.7.0, [proofs](proofs-in-place-of-waits.md) replaced the wait that is called forced below, and [workers](workers.md) took over a part of the thread's work.
+
 **The problem.** On six relays with a national share each, reconnect p99 was 43 to 68 s and every serving thread was saturated. We took the one for the cause of the other.
 
 ## Most of that tail is the faults'

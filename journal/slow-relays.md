@@ -1,5 +1,7 @@
 # Going round a slow relay, and leaving a silent one sooner
 
+Since 0.7.0, [a lookout](lookout.md) tells a phone that only listens of its relay's death, where below it waits for its next ping.
+
 ## The problem
 
 With round trips of 40, 80 and 120 ms, one relay at 20 IOPS took the others' accept p99 from 87 to 483 ms, and one with

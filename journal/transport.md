@@ -1,5 +1,7 @@
 # Transport: one mio loop, in place of a task for each connection
 
+Since 0.7.0, the loop [lends its sockets to workers](workers.md), which encrypt and write.
+
 ## The problem
 
 The fence needs an answer, between two steps of the relay's logic, to "what may still leave on this

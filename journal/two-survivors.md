@@ -1,5 +1,7 @@
 # Two survivors are enough
 
+In 0.7.0, [pairing on a peer's word, covers and early heirs](proofs-in-place-of-waits.md) replaced several of the waits that this design left.
+
 ## The problem
 
 Every boot starts as not whole, and became whole only from both other custodians. So with one custodian dead, any restart of a second left

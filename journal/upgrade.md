@@ -1,5 +1,7 @@
 # Upgrading a live network
 
+Programs from before 0.6.0 [are now turned away](floor-at-0.6.md), and [stored networks](floor.md#testing-what-older-releases-stored) have replaced their builds in the tests.
+
 Each format had a test that opens a sample of version 1. None of those has an old and a new node talk to each other, which is what
 an upgrade consists of for some minutes.
 

@@ -1,5 +1,7 @@
 # One order reaches the whole fleet
 
+[One kind of membership](filled-missions.md) has since replaced the filled mission that logs nothing, and since 0.7.0 [its members may write to its leads](hubs-in-parts.md).
+
 ## The problem
 
 An order had at most 1,000 recipients, so one to a fleet of 40,000 was refused. A mission of all devices would also have had to be kept up by hand, and no mission's key could have stopped its own stolen phone, which is then "in another mission too".
