@@ -100,12 +100,13 @@ impl Mailboxes {
                 let Some((terms, _)) = terms.get(grant) else { continue };
                 let (verdict, due) =
                     (gate.check(*at, terms, *stamp), [before, after].map(|it| it.fate(*number)));
+                let is_one_end_out = [before, after].iter().any(|it| it.is_order_of_one_who_is_out(*number));
                 let is_sound = match fate_of(&verdict) {
                     Fate::Kept => true,
                     Fate::Collected if *is_promised => due[1] == Fate::Collected,
                     Fate::Notice if due[1] == Fate::Destroyed => true,
                     // An edge that is open while one end is out of the mission skips its orders.
-                    Fate::Notice if stamp.mission.is_some() && due.contains(&Fate::Kept) => true,
+                    Fate::Notice if is_one_end_out && due.contains(&Fate::Kept) => true,
                     fate => due.contains(&fate),
                 };
                 agree(is_sound, true, || {

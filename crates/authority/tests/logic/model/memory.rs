@@ -19,7 +19,7 @@ pub(super) struct Memory {
 }
 
 impl Memory {
-    pub(super) fn of(rig: &mut Rig) -> Self {
+    pub(super) fn of(rig: &mut Rig, breaks_commands_off: bool) -> Self {
         let operators = ask!(rig, Request::ListOperators => Operators);
         let mut operators: Vec<_> = operators.into_iter().map(|it| (it.key, it)).collect();
         operators.sort_by_key(|(key, _)| key.0);
@@ -28,8 +28,9 @@ impl Memory {
         relays.sort_by(|a, b| a.0.cmp(&b.0));
         let paging = Paging { limit: Some(1_000), ..Default::default() };
         let mut audit = ask!(rig, Request::Audit(AuditQuery { paging, ..Default::default() }) => Audit).items;
+        audit.retain(|entry| !entry.operator.starts_with('('));
         // A revocation whose entry never reached a relay stands in for that, and names only an operator whom the backup has.
-        audit.retain(|entry| !entry.operator.starts_with('(') && entry.action != "revocation");
+        audit.retain(|entry| !breaks_commands_off || entry.action != "revocation");
         let audit = audit.into_iter().map(|line| line.entry).collect();
         let missions = ask!(rig, Request::ListMissions(SearchQuery::default()) => Missions).items;
         let devices = ask!(rig, Request::ListDevices(DeviceQuery::default()) => Devices).items;

@@ -462,7 +462,7 @@ impl Network {
     }
 
     fn suffer(&mut self, mishap: Mishap) {
-        let before = Memory::of(&mut self.rig);
+        let before = Memory::of(&mut self.rig, self.interruptions.is_some());
         match mishap {
             Mishap::Restore { backup } => {
                 self.rig.take_over(Some(&self.backups[backup % self.backups.len()]))
@@ -477,7 +477,7 @@ impl Network {
             }
         }
         self.await_hearing();
-        assert_eq!(Memory::of(&mut self.rig), before);
+        assert_eq!(Memory::of(&mut self.rig, self.interruptions.is_some()), before);
         self.rotate_key_if_advised();
         self.try_invites();
     }

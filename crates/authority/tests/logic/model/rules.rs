@@ -404,6 +404,11 @@ impl Model {
         }
     }
 
+    pub(super) fn is_order_of_one_who_is_out(&self, bundle: usize) -> bool {
+        let Bundle { from, to, mission, .. } = self.bundles[bundle];
+        mission.is_some_and(|it| [from, to].iter().any(|end| self.missions.is_out_of(end.0, it)))
+    }
+
     pub(super) fn has_lapsed(&self, ends: Ends) -> bool {
         let ruled = self.missions.permit(ends).map_or(0, |(until_day, _)| until_day);
         ruled.max(self.edges[&ends].explicit_day) <= self.today
