@@ -60,7 +60,7 @@ Even in the run that passed, the driver was up to 37 s behind, and half of its a
 
 | finding | outcome |
 | --- | --- |
-| A sender's doubt about the time and a relay's add up, to 4.28 s in that case | [phone-1681](bugs/phone-1681-a-validity-can-end-over-4-s-early.md). The promise now states both. The checkers still allow only 4 s |
+| A sender's doubt about the time and a relay's add up, to 4.28 s in that case | [phone-1681](bugs/phone-1681-a-validity-can-end-over-4-s-early.md). It is open. The promise and the checkers allow only 4 s |
 | Starved relays on loopback made `status` advise more bandwidth | [truth-1682](bugs/truth-1682-a-starved-relay-looks-like-a-full-network.md). The message now names both causes |
 | P7's exception is wider than it has to be | [Below](#is-p7s-exception-forced) |
 | Four of 397,547 handovers seemed to come up to 0.35 s after their expiry | The recorder. Each sender had only slow answers, so the expiry that `send` returned was a guess, 2.3 to 2.7 s early, and the library dates such a bundle again. The driver took it for the signed one. All four came at least 2 s before the expiry that was asked for. The history does not hold the signed dates, so that cause is by reading. The driver now asks `dates_at_once` |

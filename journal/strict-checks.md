@@ -95,3 +95,36 @@ At `48be8f0d`, three of about 2,500 fresh seeds failed, and one had failed a lit
 | 111006644 | A phone on a budget was delayed for 15 s | It was caught up on each call, and spent the rest on learning one expired bundle's end | A copy's end counts as progress on a budget, once |
 
 The first seed also showed a real gap. The command replaced its saved list of relays with the wiped authority's empty one, so that a revocation in a following outage could be left with nobody. It now keeps the list that it has.
+
+## The checks that changed after `0e53486da`
+
+A model that wrote none of them read each. Only the operators' model was run.
+
+| change | verdict |
+| --- | --- |
+| `8602b85cf`, `4e4d4e485`: the timer may kill a relay in a turn of 0.42 s | **An excuse,** for [custody-1760](bugs/custody-1760-a-stall-under-half-a-second-trips-the-timer.md). It is narrow: the simulator supplies the turn and the lease's age, and a new test holds the relay to 0.42 s |
+| `bf7596b32`: an answer on a small disk is forgotten at a reboot | **An excuse,** for [phone-1761](bugs/phone-1761-a-full-disk-loses-the-time.md). It is wider than the bug, since it does not ask whether a write failed |
+| `22b98cdc1`, `7af9fed2d`: no notice for what was too old or stopped, if its sender is restored or stolen | A true correction. Such a bundle was never accepted and had no position, and none was owed if its sender had been told. The simulator supplies both causes. Any later theft counts, however late |
+| `c14db6e8c`: no snapshot on a leader | A true correction of the model of Raft. A winner can still catch up from one before it leads |
+| `38388eb36`: a send is dated after its file is sealed | A true correction. The time is still taken before the bundle is queued, and sealing names no grant. That it explains the one report of P2 is likely, but not shown: [check-1762](bugs/check-1762-a-reported-leak-was-not-traced.md) |
+| `efe3d8de3`: no guess is recorded as the signed expiry | A true correction. `dating.rs` leaves a bundle undated on just that condition. It is then held to the validity that was asked for, in both directions. Its `dated` line can still carry the guess, whose value no checker reads |
+| `5ab490be5`: the wait for a repair outlasts an oversleep | As strict. The timeout is the same |
+| `666dcba2e`: a scene dismisses a refused roster | As strict. That frees no phone, and the assertions are the same |
+| `705580098`: `repeat` demands no case for `missions` | A true correction, since no workload could ever give one. A violation still fails. On real processes, only the trial judges leavings |
+| `705580098`: the gateway's last minute has a second more for each unanswered order | As strict. The trial itself asks each repeat to wait a second, and the deadline is no assertion |
+| `test_upgrade_under_load.py` has no alerts, and no files on three edges | New, so nothing is lost. But it leaves out the very case of check-1762 |
+| The operators' model breaks commands off | Stricter, with three allowances. Two were too wide, as below. The third lets the operator finish a refused move, and is now a known issue |
+| `model::month` always passes `--new-mission '*'` | An easier workload, which follows the fix of roster-1500. Half of its seeds now also demand that a job without it suspends a parked leaver |
+
+**Made strict again.** The audit's comparison had dropped a revocation's stand-in in every seed, and now does so only where commands are broken off. And any order could be skipped half way through a command that held it, such as a suspension. That now needs an end that is out of the mission in the model. Of the 200 seeds from 420001000, the same four fail as before.
+
+### Promises that had been made to fit the product
+
+| promise | forced? | now |
+| --- | --- | --- |
+| A bundle ends at most 4 s early | Each of the two errors is, and calling their sum *expired* is not | Put back. phone-1681 is open |
+| Only two reboots with no connection between shorten a validity | The two reboots are. A full disk is not, since the time could be written in place | Put back. phone-1761 is open |
+| A relay survives a stall of 0.5 s | Some limit is. The tick of 50 ms is not | Put back. custody-1760 is open |
+| P7 allows *delayed* after a restart beside a death | Only after a reboot | Narrowed to that. custody-1680 is open |
+
+Each promise names the bug that breaks it, so that nobody relies on the figure unwarned. What is forced is in [the limits](../docs/limits.md#what-cannot-be-fixed).

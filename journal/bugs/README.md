@@ -73,6 +73,7 @@ The tests are the bug's scenes, or else those that its file names.
 | check-651 | closed | [P5 failed a backup that showed what it held](check-651-order-across-a-recipients-backups.md) | `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had` |
 | check-822 | closed | [a drill gives a restarted relay no time to copy large files](check-822-drill-ignores-large-files.md) |  |
 | check-1251 | closed | [a redraw replaces the button that an officer is about to click](check-1251-redraw-replaces-a-button.md) | `two_officers_work_a_shift` |
+| check-1762 | **open** | [one report of a broken P2 is explained, but was not traced (open)](check-1762-a-reported-leak-was-not-traced.md) |  |
 | console-1 | closed | [a device's page says "revoked" while the revocation is pending](console-1-pending-looks-done.md) | [test_pending_restriction_looks_done](../../regressions/tests/permission/test_pending_restriction_looks_done.py) |
 | console-2 | closed | [Cancel on a slow "New invite" voided the old one, and showed none](console-2-cancel-voids-the-invite.md) | `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works` |
 | console-3 | closed | [six small faults of the console](console-3-small-faults.md) |  |
@@ -209,6 +210,7 @@ The tests are the bug's scenes, or else those that its file names.
 | custody-1601 | closed | [a new custodian kept a phone waiting, with no word](custody-1601-newcomer-keeps-a-phone-waiting.md) | `a_newcomer_that_may_hand_nothing_over_yet_tells_the_phone_that_it_is_delayed` |
 | custody-1660 | closed | [a phone that knew only former custodians waited for minutes behind the thieves](custody-1660-all-custodians-are-former-ones.md) | `a_former_custodian_shows_a_caller_the_way_ahead_of_strangers`, `a_dropped_card_names_its_caller_only_for_a_partition_elsewhere_and_until_a_retirement` |
 | custody-1680 | **open** | [a relay's crash just after another's death keeps phones *delayed*, though its disk is intact (open)](custody-1680-a-crash-beside-a-death-delays-phones.md) | [test_lost_custodians](../../regressions/tests/test_lost_custodians.py) |
+| custody-1760 | **open** | [a stall of under 0.5 s can trip the timer of an expiry (open)](custody-1760-a-stall-under-half-a-second-trips-the-timer.md) | `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket`, `STALL_SURVIVED` |
 | file-1 | closed | [a leaving destroyed the accepted file of a held order](file-1-leaving-destroys-a-held-file.md) | [test_leaving_destroys_the_accepted_file_of_a_held_order](../../regressions/tests/files/test_leaving_destroys_the_accepted_file_of_a_held_order.py) |
 | file-2 | closed | [a barred cancellation destroyed the file](file-2-barred-cancellation-destroys-the-file.md) | [test_barred_cancellation_still_destroys_the_file](../../regressions/tests/files/test_barred_cancellation_still_destroys_the_file.py) |
 | file-3 | closed | [`quarantine discard` destroyed a released file](file-3-discard-destroys-a-released-file.md) | [test_discard_destroys_a_released_file](../../regressions/tests/files/test_discard_destroys_a_released_file.py) |
@@ -619,7 +621,8 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1600 | closed | [a notice called a joiner no member](phone-1600-notice-calls-a-joiner-no-member.md) | `no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block` |
 | phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
 | phone-1661 | **open** | [at full size, a few connected phones stalled for 40 to 75 s (open)](phone-1661-a-few-phones-stall-for-a-minute.md) |  |
-| phone-1681 | limit | [a validity can end up to 6 s early, where the manual said 4 s](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
+| phone-1681 | **open** | [a validity can end up to 6 s early, where the manual says 4 s (open)](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
+| phone-1761 | **open** | [a phone with a full disk forgets the time that it heard (open)](phone-1761-a-full-disk-loses-the-time.md) | `may_be_unsaved` |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |
 | repair-821 | closed | [merges bring back the expired headers that a relay has dropped](repair-821-merges-bring-back-dropped-headers.md) | `no_merge_brings_back_the_ancestors_that_an_expired_header_stands_for`, `a_peer_leaves_out_the_ancestors_of_expired_headers_and_nothing_else` |

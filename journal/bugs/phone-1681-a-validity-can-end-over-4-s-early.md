@@ -1,4 +1,4 @@
-# phone-1681: a validity can end up to 6 s early, where the manual said 4 s
+# phone-1681: a validity can end up to 6 s early, where the manual says 4 s (open)
 
 **Found by** the storm `heir_hands_back` of `conformance/repeat`, on a host that was short of CPU: once in about 200,000 accepted bundles.
 
@@ -7,4 +7,8 @@ So the recipient heard *expired* 4.28 s before the validity that was asked for h
 
 **Cause.** Two errors add up, each within its own limit and each on the safe side. [An earlier account](../starved-driver.md) has the same sum, and mended only the answers that take over 2 s.
 
-**Why it stays.** The errors themselves are forced. To avoid the word, the envelope would have to say how unsure its date is, so that a recipient could say *unknown*. To mark every date that is not exact would make nearly all expiries *unknown*. The promises now state both errors.
+**What would end it.** Each error is forced, but their sum need not be called *expired*. The envelope would have to say how unsure its date is, so that a relay could take that off its own 4 s where its bounds allow, and a recipient could otherwise say *unknown*. That is a new format, and is not built. To mark every date that is not exact would make nearly all expiries *unknown*.
+
+**The promise** was first widened to both errors. A second reader put it back, since a fix is known.
+
+**Test.** None. The checkers see the sum only for a bundle that was queued undated. For any other, the history has the signed expiry.

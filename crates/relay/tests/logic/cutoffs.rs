@@ -127,7 +127,7 @@ fn a_grants_earlier_end_cuts_a_link_that_holds_its_bundle() {
     }
 }
 
-/// The promises name this stall as the shortest that can cost a restart.
+/// The promises say 0.5 s, so this shows custody-1760, and keeps it from getting worse.
 #[test]
 fn a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket() {
     for phase_ms in (0..50).step_by(7) {
