@@ -79,7 +79,7 @@ impl State {
         let phone = &self.directory.devices()[device];
         phone.holds_name
             && phone.restriction.is_revoked()
-            && !self.directory.holds().is_revoked_outright(phone.id)
+            && self.directory.holds().revoked_outright_by(phone.id).is_none()
             && self.revokes_leavers(phone.restriction.revoked)
             && !self.is_suspended_outright(device)
     }

@@ -2,6 +2,7 @@
 
 use postern_admin::*;
 
+use crate::permissions::rows_for;
 use crate::requests::{DAY_MS, ask, device, device_rows};
 use crate::rig::{Rig, seconds};
 
@@ -351,4 +352,77 @@ fn two_who_leave_a_team_where_all_talk_are_an_ordinary_day_but_four_or_a_server_
     for damaged in [&four_move, &rows[1..], &rows[2..]] {
         assert!(objection(damaged).unwrap().contains("open edges would end"));
     }
+}
+
+/// roster-1630
+#[test]
+fn a_leavers_return_reopens_no_edge_to_someone_whom_the_roster_lacks() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, roster(&["ana/red", "ben/red", "cem/red"]));
+    rig.ask(Request::AddGrants(rows_for(&[("ana", "ben"), ("ana", "cem")], DAY_MS))).unwrap();
+    sync(&mut rig, roster(&["ben/red", "cem/red"]));
+    let (names, leave) = (vec!["ben".into()], Some("red".into()));
+    rig.ask(Request::ChangeMembers(ChangeMembers { names, leave, ..Default::default() })).unwrap();
+
+    let mut back = roster(&["ana/red", "cem/red"]);
+    back.rows.iter_mut().for_each(|it| it.device.is_vouched_for = true);
+    let [first, repeat] = [(); 2].map(|()| sync(&mut rig, back.clone()).members);
+    assert_eq!((first.leavers, first.edges.reopened), (1, 1));
+    assert_eq!((repeat.leavers, repeat.edges.ended), (0, 0));
+    assert_eq!([rig.is_open("ana", "ben"), rig.is_open("ana", "cem")], [false, true]);
+}
+
+/// restore-1631
+#[test]
+fn a_limited_key_still_decides_about_one_whose_return_a_restore_has_left_without_its_card() {
+    for is_listed in [true, false] {
+        let mut rig = Rig::new(1);
+        let [own, other] = ["red", "blue"].map(|mission| {
+            let (name, key, missions) = (mission.into(), rig.new_key(), vec![mission.into()]);
+            let operator = AddOperator { name, key, role: Role::Admin, valid_ms: DAY_MS, missions };
+            rig.ask(Request::AddOperator(operator)).unwrap();
+            key
+        });
+        let vouched = |rows: &[&str]| {
+            let mut sync = roster(rows);
+            sync.rows.iter_mut().for_each(|it| it.device.is_vouched_for = true);
+            Request::SyncRoster(sync)
+        };
+        rig.ask(vouched(&["ana/red", "ben/red"])).unwrap();
+        rig.ask(Request::AddGrants(rows_for(&[("ana", "ben")], DAY_MS))).unwrap();
+        let leaving = ask!(rig, vouched(&["ana/red"]) => DevicesAdded);
+        rig.await_commit(leaving.members.revocation.unwrap());
+        rig.run(seconds(1));
+        let backup = rig.backup();
+        rig.relays.iter_mut().for_each(|it| it.is_feed_slow = true);
+        rig.send(own, vouched(&["ana/red", "ben/red"]));
+        rig.run(seconds(1));
+        rig.take_over(Some(&backup));
+        rig.relays.iter_mut().for_each(|it| (it.is_feed_slow, it.feed_link) = (false, None));
+        rig.await_ready();
+        rig.run(seconds(1));
+        assert_eq!((places(&mut rig, "ben"), rig.is_open("ana", "ben")), (Vec::new(), true));
+
+        assert_eq!(rig.ask_as(other, vouched(&["ben/blue"])).unwrap_err().kind, ErrorKind::Forbidden);
+        rig.ask_as(own, vouched(if is_listed { &["ana/red", "ben/red"] } else { &["ana/red"] })).unwrap();
+        assert_eq!(rig.is_open("ana", "ben"), is_listed);
+        assert_eq!(places(&mut rig, "ben"), Vec::from_iter(is_listed.then_some("red")));
+    }
+}
+
+/// roster-1632
+#[test]
+fn a_repeat_of_an_operators_revocation_after_the_syncs_waits_for_the_operators() {
+    let mut rig = Rig::new(1);
+    sync(&mut rig, roster(&["ana/red", "ben/red"]));
+    sync(&mut rig, revoking(&["ben/red"]));
+    rig.run(seconds(10));
+    let by_sync = sync(&mut rig, revoking(&["ben/red"])).members.revocation.unwrap();
+    rig.await_commit(by_sync);
+    rig.relays.iter_mut().for_each(|it| it.silent = true);
+    let awaited = [(); 2].map(|()| {
+        let revocation = rig.restriction(Action::Revoke, vec![device("ana")]);
+        ask!(rig, Request::Restrict(revocation) => Restricted).revocation.unwrap().number
+    });
+    assert_eq!(awaited, [by_sync + 1; 2]);
 }

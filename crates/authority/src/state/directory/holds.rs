@@ -88,8 +88,10 @@ pub(crate) struct Holds {
     pub(super) dropouts: BTreeMap<(DeviceId, MissionTag), (Dropout, (u64, Time))>,
     /// When each last returned to the roster with a reservation from before release 0.6.0.
     pub(super) reinstated: BTreeMap<(DeviceId, MissionTag), Time>,
-    /// The phones that anything but a sync has revoked, whether first or not. A sync's revocation bears a cause.
-    revoked_outright: BTreeSet<DeviceId>,
+    /// The missions that each phone has returned to since it last left any.
+    returns: BTreeSet<(DeviceId, MissionTag)>,
+    /// The number by which anything but a sync has first revoked each phone. A sync's revocation bears a cause.
+    revoked_outright: BTreeMap<DeviceId, u64>,
 }
 
 impl Holds {
@@ -102,8 +104,12 @@ impl Holds {
         self.grants.iter().filter(|(_, hold)| hold.released_before.is_some()).map(|(grant, _)| *grant)
     }
 
-    pub(crate) fn is_revoked_outright(&self, phone: DeviceId) -> bool {
-        self.revoked_outright.contains(&phone)
+    pub(crate) fn revoked_outright_by(&self, phone: DeviceId) -> Option<u64> {
+        self.revoked_outright.get(&phone).copied()
+    }
+
+    pub(super) fn returns_of(&self, phone: DeviceId) -> impl Iterator<Item = MissionTag> {
+        self.returns.range(all_of(phone)).map(|(_, mission)| *mission)
     }
 
     pub(crate) fn is_withdrawn(&self, grant: GrantId) -> bool {
@@ -152,7 +158,7 @@ impl Holds {
             self.last_resumption = number;
         }
         if measure.kind() == MeasureKind::RevokeDevice && measure.cause.is_empty() {
-            self.revoked_outright.extend(subjects(measure).map(DeviceId));
+            subjects(measure).for_each(|it| _ = self.revoked_outright.entry(DeviceId(it)).or_insert(number));
         }
         match measure.kind() {
             _ if measure.leaving() == LeavingKind::OfActs => self.acts.take(measure),
@@ -223,6 +229,7 @@ impl Holds {
         {
             self.acts.liftings.remove(&membership);
         }
+        self.returns.remove(&membership);
         match measure.leaving() {
             LeavingKind::Confirmation => {
                 self.leavings.entry(membership).and_modify(|it| {
@@ -253,6 +260,9 @@ impl Holds {
                     ends_suspension: self.suspensions.contains(&membership),
                     is_reservation: kind == LeavingKind::Reservation || (is_exception && is_with_roster),
                 };
+                if membership.1 != ROSTER {
+                    self.returns.extract_if(all_of(membership.0), |_| true).for_each(drop);
+                }
                 self.last_moves.insert(membership.0, at);
                 self.leavings.insert(membership, leaving);
                 self.dropouts.remove(&membership);
@@ -269,6 +279,9 @@ impl Holds {
         act: Act,
     ) {
         let leaving = self.leavings.remove(&membership);
+        if leaving.is_some() && mission != ROSTER && !measure.is_suspension {
+            self.returns.insert(membership);
+        }
         if leaving.is_some() || measure.leaving() != LeavingKind::ByFill {
             self.last_moves.insert(phone, act.at);
         }

@@ -165,6 +165,15 @@ impl Leavings<'_> {
         all.into_iter().filter(move |(_, it)| Some(it.number) == last).map(|(tag, _)| tag)
     }
 
+    /// The ordinary missions that relays know it to have returned to, if it is in none. Only a restore that has brought
+    /// back a return, and not the card that went with it, leaves any.
+    pub(crate) fn unfinished_returns(self, device: DeviceIndex) -> impl Iterator<Item = MissionTag> {
+        let holder = self.devices.holder(device);
+        let phones = self.has_no_membership(holder).then(|| self.phones(holder)).into_iter().flatten();
+        let returns = phones.flat_map(move |phone| self.holds.returns_of(phone));
+        returns.filter(move |tag| !self.missions.is_filled_by_tag(*tag))
+    }
+
     /// The last revocation by which `device` has left the roster, or a mission that `other` is or was in.
     pub(crate) fn parting(self, device: DeviceIndex, other: DeviceIndex) -> Option<u64> {
         self.partings(device, other).map(|(_, leaving)| leaving.number).max()

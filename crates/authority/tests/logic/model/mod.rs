@@ -219,6 +219,14 @@ fn no_move_takes_a_leaver_for_one_who_is_still_on_her_way_from_an_earlier_missio
     play_interrupted(420_001_371, &mut String::new());
 }
 
+/// roster-1630 and restore-1631
+#[test]
+fn the_repeat_of_a_sync_that_was_bringing_a_leaver_back_ends_as_one_try_would() {
+    for seed in [420_001_044, 420_001_172, 420_001_411] {
+        play_interrupted(seed, &mut String::new());
+    }
+}
+
 #[test]
 fn a_repeated_revocation_by_issuer_waits_for_its_first_attempt_whatever_that_logged() {
     play(Dice::eventful(101_148), 101_148, &mut String::new());

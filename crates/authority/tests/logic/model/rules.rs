@@ -736,18 +736,17 @@ impl Model {
             dropped.retain(|mission| issue.by != LIMITED || *mission == MISSIONS[0]);
             dropped.retain(|mission| !rows.iter().any(|row| (row.0, row.1) == (name, *mission)));
             dropped.iter().for_each(|mission| _ = self.missions.leave(name, mission, issue.step));
-            let has_open_edge =
-                self.edges.iter().any(|(ends, it)| [ends.0, ends.1].contains(&name) && !it.is_closed());
-            let loses_anything = !before.is_empty() || (has_open_edge && issue.by != LIMITED);
+            let is_explicit =
+                |it: &Edge| it.explicit_day > self.today && !it.is_withdrawn && !it.status.is_revoked();
+            let may_carry = |it: &Edge| !it.is_closed() || (is_explicit(it) && !earlier.is_leaver(name));
+            let has_edge =
+                self.edges.iter().any(|(ends, it)| [ends.0, ends.1].contains(&name) && may_carry(it));
+            let loses_anything = !before.is_empty() || (has_edge && issue.by != LIMITED);
             if dropped != before || !loses_anything || rows.iter().any(|row| row.0 == name) {
                 continue;
             }
-            let explicit = self.edges.iter_mut().filter(|(ends, it)| {
-                [ends.0, ends.1].contains(&name)
-                    && it.explicit_day > self.today
-                    && !it.is_withdrawn
-                    && !it.status.is_revoked()
-            });
+            let explicit =
+                self.edges.iter().filter(|(ends, it)| [ends.0, ends.1].contains(&name) && is_explicit(it));
             let (own, others): (Vec<_>, Vec<_>) =
                 explicit.partition(|(ends, _)| issue.by != LIMITED || earlier.is_limited_keys_edge(**ends));
             if others.is_empty() {

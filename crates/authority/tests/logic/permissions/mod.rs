@@ -55,7 +55,7 @@ fn roster(rows: &[(&str, &str, bool)]) -> Request {
     Request::SyncRoster(SyncRoster { rows, leavers_max: most, ended_max: most, ..Default::default() })
 }
 
-fn rows_for(edges: &[(&str, &str)], millis: u64) -> AddGrants {
+pub(crate) fn rows_for(edges: &[(&str, &str)], millis: u64) -> AddGrants {
     let mut add = grant_rows(edges);
     add.rows.iter_mut().for_each(|row| row.validity = Validity::ForMs(millis));
     add
@@ -167,7 +167,7 @@ impl Rig {
         verdicts[0]
     }
 
-    fn is_open(&mut self, from: &str, to: &str) -> bool {
+    pub(crate) fn is_open(&mut self, from: &str, to: &str) -> bool {
         let mail = self.mail(from, to);
         self.hands_over(mail)
     }

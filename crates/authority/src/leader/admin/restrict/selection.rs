@@ -203,10 +203,13 @@ impl Selected {
         let grants: BTreeSet<_> =
             self.edges.iter().flat_map(|edge| directory.edges().grants_in_force(*edge)).collect();
         let grants = grants.into_iter().map(|index| &directory.grants()[index]);
-        [
-            devices.map(|device| (device.id.0, device.restriction)).collect(),
-            grants.map(|grant| (grant.id.0, grant.restriction)).collect(),
-        ]
+        // An operator's revocation that follows a sync's is the one to wait for.
+        let devices = devices.map(|device| {
+            let revoked =
+                directory.holds().revoked_outright_by(device.id).unwrap_or(device.restriction.revoked);
+            (device.id.0, Restriction { revoked, ..device.restriction })
+        });
+        [devices.collect(), grants.map(|grant| (grant.id.0, grant.restriction)).collect()]
     }
 
     /// The subjects as `action` finds them. A listing can follow a sync's revocation with a new phone, so an operator's

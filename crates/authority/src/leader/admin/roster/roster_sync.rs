@@ -278,11 +278,16 @@ impl Comparison {
         let vouched = wanted.iter().filter_map(|(name, _)| missions.by_name(name));
         doubted.extend(vouched.filter(|it| state.is_held_for_origin(index, *it)).map(|it| (it, false)));
         regrouping.doubted = doubted;
+        // An explicit edge that is held for its other end would reopen at that one's return.
+        let has_edges = || {
+            directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it))
+                || (!directory.leavings().is_leaver(index) && scope.explicit_edges(index).next().is_some())
+        };
         regrouping.is_leaver = listed.is_none()
             && regrouping.parts.len() == missions.ordinary(index).count()
             && (!missions.memberships(index).is_empty()
                 || directory.leavings().is_between_missions(index)
-                || directory.edges().grants_of_name(index).any(|it| directory.edges().is_open(it)));
+                || has_edges());
         if regrouping.is_leaver
             && let Some(own) = scope.own_edges_if_others_remain(index)
         {

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use postern_admin::{Action, DeviceRow, Error, ErrorKind, GrantRow, Request, Restrict, Role, Target};
 use postern_names::is_same_name;
+use postern_wire::MissionTag;
 
 use super::call::Call;
 use super::check::{self, Faults};
@@ -104,7 +105,9 @@ impl<'a> Scope<'a> {
 
     pub(crate) fn shares(&self, device: DeviceIndex) -> bool {
         let (missions, holder) = (self.state.directory.missions(), self.holder(device));
-        !self.is_limited() || self.missions.iter().any(|own| missions.members(*own).all.contains(&holder))
+        !self.is_limited()
+            || self.missions.iter().any(|own| missions.members(*own).all.contains(&holder))
+            || self.are_own(self.state.directory.leavings().unfinished_returns(device))
     }
 
     pub(crate) fn may_suspend(&self, device: DeviceIndex) -> bool {
@@ -147,13 +150,16 @@ impl<'a> Scope<'a> {
     /// So that the key can mend a bad file of its own, and release a leaver's last reports. It goes by the missions
     /// that the device left last.
     fn is_own_leaver(&self, device: DeviceIndex) -> bool {
-        let leavings = self.state.directory.leavings();
-        let former = || leavings.last_missions(device);
+        self.state.directory.missions().ordinary(self.holder(device)).next().is_none()
+            && self.are_own(self.state.directory.leavings().last_missions(device))
+    }
+
+    /// Not if there is none.
+    fn are_own(&self, missions: impl Iterator<Item = MissionTag>) -> bool {
         let is_own =
             |tag| self.names.iter().any(|name| self.state.directory.missions().tag_of_name(name) == tag);
-        self.state.directory.missions().ordinary(self.holder(device)).next().is_none()
-            && former().next().is_some()
-            && former().all(is_own)
+        let mut missions = missions.peekable();
+        missions.peek().is_some() && missions.all(is_own)
     }
 
     fn other_mission(&self, device: DeviceIndex) -> Option<&str> {
@@ -196,7 +202,8 @@ impl<'a> Scope<'a> {
         (!others.is_empty() || self.state.directory.announces_to(device).is_some()).then_some(own)
     }
 
-    fn explicit_edges(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
+    /// Held ones too.
+    pub(crate) fn explicit_edges(&self, device: DeviceIndex) -> impl Iterator<Item = GrantIndex> {
         let (directory, now) = (&self.state.directory, self.state.lead.time.early);
         directory.edges().grants_of_name(device).filter(move |it| {
             now < directory.grants().explicit_until(*it)
