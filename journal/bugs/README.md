@@ -477,6 +477,7 @@ The tests are the bug's scenes, or else those that its file names.
 | permit-1624 | closed | [tending decided edges that a job in parts had yet to](permit-1624-tending-overtakes-a-job.md) | `a_filled_missions_edges_end_the_same_where_those_of_hubs_change_in_parts` |
 | permit-1625 | closed | [a renewal missed the edges that a hub's new phone was yet to be given](permit-1625-renewal-misses-a-hubs-edges.md) | `a_routine_renewal_misses_no_edge_that_is_yet_to_be_passed_on` |
 | permit-1626 | closed | [a move out of a mission that she had long left brought a leaver back](permit-1626-a-move-brings-a-leaver-back.md) | `no_move_takes_a_leaver_for_one_who_is_still_on_her_way_from_an_earlier_mission` |
+| permit-1635 | **open** | [`--issued-by` suspends again what a held-up request of that key had held](permit-1635-undoing-a-key-renews-a-served-hold.md) |  |
 | phone-1 | closed | [Queued bundles vanished after a backup or a fork](phone-1-locks-and-forks.md) | [test_phones](../../regressions/tests/test_phones.py) |
 | phone-2 | closed | [One missing side file stopped the inbox for good](phone-2-unreadable-item.md) | [test_phone_mishaps](../../regressions/tests/test_phone_mishaps.py), [test_phones](../../regressions/tests/test_phones.py) |
 | phone-3 | closed | [A store that was refused was rewritten, or aborted its host](phone-3-refused-store.md) | [test_phones](../../regressions/tests/test_phones.py) |
@@ -776,6 +777,8 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-1524 | closed | [a restore lost the rest of a hub's leaving](restore-1524-a-restore-loses-the-rest-of-a-hubs-leaving.md) | `a_restore_in_the_middle_of_a_leaving_leaves_no_edge_open_behind_a_kept_request_or_a_repeat` |
 | restore-1622 | closed | [the repeat of a release said *committed*, and released nothing](restore-1622-repeat-of-an-emptied-release.md) | `the_repeat_of_a_release_that_a_restore_has_emptied_releases` |
 | restore-1623 | closed | [the repeat of a replacement blamed another request, and invited no phone](restore-1623-repeat-of-a-replacement-without-its-card.md) | `the_repeat_of_a_replacement_whose_new_card_a_restore_has_lost_invites_the_phone` |
+| restore-1631 | closed | [a limited key lost its say over someone whose return a restore had cut short](restore-1631-a-return-without-its-card.md) | `a_limited_key_still_decides_about_one_whose_return_a_restore_has_left_without_its_card`, `the_repeat_of_a_sync_that_was_bringing_a_leaver_back_ends_as_one_try_would` |
+| restore-1634 | **open** | [after a restore, a sync's repeat can leave a returner's edge held](restore-1634-a-syncs-repeat-leaves-an-edge-held.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-3 | closed | [`yes` under `Left`, and a second column of last days, were ignored](roster-3-unread-columns.md) | [test_roster_histories](../../regressions/tests/test_roster_histories.py), [test_rosters](../../regressions/tests/test_rosters.py) |
@@ -818,6 +821,10 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-1502 | closed | [a default lead that was out of use still counted as one](roster-1502-revoked-default-lead.md) | `a_default_lead_that_cannot_send_waives_no_guard_and_is_named` |
 | roster-1540 | closed | [a sync leaves a joiner in the mission that another request has just given her](roster-1540-joiner-that-another-request-has-added.md) | `a_sync_moves_a_joiner_whom_another_request_has_added_since_its_rows_were_read`, `a_sync_moves_no_joined_phone_that_its_rows_were_not_checked_against`, `a_sync_that_overtakes_another_still_decides_the_missions_of_that_ones_joiners` |
 | roster-1621 | closed | [an ordinary day of a small organization looked like a damaged file](roster-1621-two-leavers-stop-a-small-sync.md) | `two_who_leave_a_team_where_all_talk_are_an_ordinary_day_but_four_or_a_server_are_not`, `no_guard_stops_a_day_on_which_two_leave_the_one_team_where_all_talk` |
+| roster-1630 | closed | [a leaver's return reopened an edge to someone whom the roster lacked](roster-1630-a-return-reopens-an-edge-to-the-unlisted.md) | `a_leavers_return_reopens_no_edge_to_someone_whom_the_roster_lacks` |
+| roster-1632 | closed | [the repeat of an operator's revocation waited only for the sync's](roster-1632-a-repeat-waits-for-the-syncs-revocation.md) | `a_repeat_of_an_operators_revocation_after_the_syncs_waits_for_the_operators` |
+| roster-1633 | **open** | [a revocation that crosses a sync's new phone misses it](roster-1633-revocation-crosses-a-new-phone.md) |  |
+| roster-1636 | **open** | [someone whom one sync appoints, and an overlapping one leaves out, returns as a plain member](roster-1636-an-overtaken-lead-returns-as-a-member.md) |  |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-2 | closed | [A sender heard *expired* of a bundle that was read](truth-2-skips-believed.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-3 | closed | [`cancel` blocked nothing](truth-3-cancel-blocked-nothing.md) | [test_truth](../../regressions/tests/test_truth.py) |

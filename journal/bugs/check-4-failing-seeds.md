@@ -74,16 +74,15 @@ Seed 420000473 of the model with doubts is open, and the fault is the model's. A
 
 ## Interrupted commands
 
-Of 400 fresh seeds of [that model](../interrupted-commands.md) from 420001000, eight failed. Two were permit-1625 and permit-1626, and one an order that was skipped half way, which the model now allows. These five are open. Their causes were read from their stories, and not confirmed.
+Of 600 fresh seeds of [that model](../interrupted-commands.md) from 420001000, eleven failed. Two were permit-1625 and permit-1626, and one an order that was skipped half way, which the model now allows. The others were traced by the revocations that each command logged.
 
-| seed | what it shows | the likely cause |
+| seed | what it shows | cause |
 | --- | --- | --- |
-| 420001044 | An edge is held that the model has open | The first try of a sync reopened an explicit edge to someone whom it did not list, and the repeat therefore took him off the roster. The model runs the sync once |
-| 420001106 | A `mission join` in parts answers before two later revocations are committed | They are tending's, for a mission whose rule had ended |
-| 420001172 | A limited key's sync is refused, after its first try has let mail pass | A restore brought a return back without its card, so the device was no longer in that key's mission |
-| 420001174 | A sync reopens two edges fewer than the model does | Not found |
-| 420001287 | An edge stays held after a sync's repeat | A restore brought its hold back, and lost the part that reopened it |
+| 420001044 | An edge is held after a sync's repeat | The first try had wrongly opened it: [roster-1630](roster-1630-a-return-reopens-an-edge-to-the-unlisted.md), fixed |
+| 420001172, 420001411, 420001597 | A limited key's sync is refused after a restore, in two of them after mail has passed | [restore-1631](restore-1631-a-return-without-its-card.md), fixed |
+| 420001287 | An edge stays held after a sync's repeat | [restore-1634](restore-1634-a-syncs-repeat-leaves-an-edge-held.md), open |
+| 420001571 | Mail stays suspended | [permit-1635](permit-1635-undoing-a-key-renews-a-served-hold.md), open |
+| 420001174 | A sync reopens two edges fewer than the model does | [roster-1636](roster-1636-an-overtaken-lead-returns-as-a-member.md), open |
+| 420001106 | A `mission join` in parts answers before two later revocations are committed | Each only reopens one of the joiner's edges, up to the mission's end. So nothing that was to stop goes on. Why the join's own part left them out is not confirmed. It still fails |
 
-Of the next 200, three failed and are not traced: 420001411, 420001571 and 420001597. Two end with a limited key's sync that is refused after a restore, and one of those has let mail pass half way, as in 420001172. In the third, mail stays held.
-
-Seed 420000602 of the plain model is not traced either. After `suspend --issued-by`, a replacement and resumptions by name, two edges are closed that the model has open.
+Seed 420000602 of the plain model still fails, and the authority is the stricter of the two. A key had invited `ana` and made her a lead, and another had then joined her by name. `suspend --issued-by` suspends her membership. The model spares it, as for a name that has all from that key. By reading, the joining by name puts her appointment on record as an act of its own, which the model does not know, as in 420000473.
