@@ -85,4 +85,13 @@ Of 600 fresh seeds of [that model](../interrupted-commands.md) from 420001000, e
 | 420001174 | A sync reopens two edges fewer than the model does | [roster-1636](roster-1636-an-overtaken-lead-returns-as-a-member.md), open |
 | 420001106 | A `mission join` in parts answers before two later revocations are committed | Each only reopens one of the joiner's edges, up to the mission's end. So nothing that was to stop goes on. Why the join's own part left them out is not confirmed. It still fails |
 
+With those fixes, four of the 600 still fail. Of 600 fresh ones from 420002000, six failed, and none in the plain, the eventful or the doubting model.
+
+| seed | what it shows | cause |
+| --- | --- | --- |
+| 420002426 | A hub's mail passes behind a kept sync | [restore-1637](restore-1637-a-kept-sync-misses-a-hubs-last-part.md), open |
+| 420002046 | A release frees mail that the model holds | [restore-1638](restore-1638-a-release-passes-a-narrower-rule.md), open |
+| 420002034, 420002082, 420002388 | An edge stays held after a return's repeat | restore-1634 |
+| 420002598 | A leaver comes back as a plain member | roster-1636 |
+
 Seed 420000602 of the plain model still fails, and the authority is the stricter of the two. A key had invited `ana` and made her a lead, and another had then joined her by name. `suspend --issued-by` suspends her membership. The model spares it, as for a name that has all from that key. By reading, the joining by name puts her appointment on record as an act of its own, which the model does not know, as in 420000473.

@@ -6,4 +6,6 @@
 
 **Cause.** A leaver gets back the part that her leaving records. The overtaken sync never logged her joining, so she never left `red` as its lead.
 
+Seed 420002598 ends alike after a restore that lost a leaver's card. Tending repeats her leaving of the mission under a new number, and by reading, only a leaving with the number of her leaving of the roster gives a part back.
+
 **What to do.** Have the roster say who leads, or run `mission join --lead`.
