@@ -328,7 +328,11 @@ impl<'a> Parcel<'a> {
                 Word::InDoubt => parcel.doubted_at = parcel.doubted_at.min(answer.at),
                 Word::CancelAsked => parcel.cancel_asked_at = parcel.cancel_asked_at.min(answer.at),
                 Word::Repeated => parcel.repeated_at = parcel.repeated_at.min(answer.at),
-                Word::Addressed | Word::MetStaleRelay | Word::Replaced | Word::Offered => {}
+                Word::Addressed
+                | Word::MetStaleRelay
+                | Word::Replaced
+                | Word::Offered
+                | Word::OfferedShrunk => {}
                 word => parcel.told = Some(word),
             }
             if answer.word == Word::Cancelled {
@@ -339,10 +343,7 @@ impl<'a> Parcel<'a> {
         let mut addressed = answers.iter().filter(|it| it.word == Word::Addressed).map(|it| sent.at..it.at);
         parcel.may_be_for_others =
             addressed.any(|wait| sender.restores.iter().any(|it| wait.contains(&it.snapshot)));
-        let times = |word| answers.iter().filter(move |it| it.word == word).map(|it| it.at);
-        let has_sent = |at| times(Word::Offered).any(|offered| sender.has_done_both(offered, at));
-        parcel.replacements =
-            times(Word::Replaced).filter(|at| sender.remembers(sent.at, *at) && !has_sent(*at)).collect();
+        parcel.replacements = parcel.replaced_unsent(sender, |_| false).collect();
         // It says "unknown" where another copy may have sent what has expired.
         let is_over = |at: Micros| sent.expires_at <= at + context.clock_error + context.expiry_margin;
         let ends = answers.iter().filter(|answer| match answer.word {
@@ -353,6 +354,21 @@ impl<'a> Parcel<'a> {
         parcel.given_up_at = forgetful.min().unwrap_or(NEVER);
         parcel.refused_at = parcel.refused_at.min(parcel.withheld_at).min(parcel.doubted_at);
         parcel
+    }
+
+    /// When a later value has replaced it in a copy of its sender that has never sent it, nor its header except at the
+    /// times that `is_harmless` picks.
+    pub(crate) fn replaced_unsent(
+        &self,
+        sender: &Device,
+        is_harmless: impl Fn(Micros) -> bool,
+    ) -> impl Iterator<Item = Micros> {
+        let times = |word| self.answers.iter().filter(move |it| it.word == word).map(|it| it.at);
+        times(Word::Replaced).filter(move |at| {
+            let mut offers =
+                times(Word::Offered).chain(times(Word::OfferedShrunk).filter(|it| !is_harmless(*it)));
+            sender.remembers(self.sent.at, *at) && !offers.any(|offered| sender.has_done_both(offered, *at))
+        })
     }
 
     pub(crate) fn is_accepted(&self) -> bool {

@@ -200,6 +200,9 @@ pub enum Event<S = String> {
         at: Micros,
         id: S,
         to: S,
+        /// Only its header has left, which nobody can open.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        shrunk: bool,
     },
     /// Extra: its sender has queued another with the same key. That replaces it only if it has not left.
     Replaced {

@@ -188,7 +188,8 @@ impl<'a> Recorder<'a> {
                 self.records.facts.push((*at, Fact::Settled { timed_out: *timed_out }));
             }
             Event::Dated { id, .. } => self.records.dated.push(Id::of(id.as_ref())),
-            Event::Offered { at, id, to } => self.answer(*at, id, to, Word::Offered),
+            Event::Offered { at, id, to, shrunk: false } => self.answer(*at, id, to, Word::Offered),
+            Event::Offered { at, id, to, shrunk: true } => self.answer(*at, id, to, Word::OfferedShrunk),
             Event::Replaced { at, id, to } => self.answer(*at, id, to, Word::Replaced),
             Event::Undatable { at, id } => {
                 self.records.facts.push((*at, Fact::Undatable(Id::of(id.as_ref()))))

@@ -46,6 +46,8 @@ pub(crate) enum Word {
     Replaced,
     /// Such a bundle has left its sender.
     Offered,
+    /// Only its header has.
+    OfferedShrunk,
     Cancelled,
     /// An order has ended, since one end had left its mission.
     NotMember,

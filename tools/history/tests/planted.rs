@@ -777,6 +777,24 @@ fn a_superseded_bundle_leaves_no_gap_has_a_successor_and_never_comes() {
 }
 
 #[test]
+fn only_a_backup_may_send_anything_of_a_superseded_value_and_only_its_header() {
+    let story = |backup_at: f64, offered_at: f64, shrunk: bool| {
+        let story = Story::new().queued(10.0, "x", FAR).sent(15.0, "y", FAR);
+        let story = story.line("replaced", 15.0, json!({"id": "x", "to": "b"}));
+        let story = story.line("refused", 16.0, json!({"id": "x", "to": ["b"], "reason": "superseded"}));
+        let story = story.told(16.0, "x", "superseded").got(17.0, "y");
+        let story = story.fault(backup_at, "snapshot", "device:a").fault(21.0, "rollback", "device:a");
+        story.line("offered", offered_at, json!({"id": "x", "to": "b", "shrunk": shrunk}))
+    };
+    story(15.5, 22.0, true).passes();
+    story(15.5, 22.0, false).breaks(&["senders"]);
+    // The copy that sends the header knows the answer, or is yet to give it.
+    story(16.5, 22.0, true).breaks(&["senders"]);
+    story(15.5, 20.0, true).breaks(&["senders"]);
+    story(15.5, 15.7, true).breaks(&["senders"]);
+}
+
+#[test]
 fn a_value_that_has_left_is_not_replaced() {
     let line = |story: Story, kind, at| story.line(kind, at, json!({"id": "x", "to": "b"}));
     let breaks_order = |story: Story| {

@@ -56,6 +56,8 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
     let has_come = parcel.is_delivered() || !edge.is_of_files && parcel.handed_at != NEVER;
     let orders = [&edge.sender.orders, &edge.recipient.orders, &edge.permission.orders];
     let is_revoked = || orders.iter().flat_map(|orders| &orders.revocations).any(|it| it.asked <= by);
+    // A backup that knows nothing of the answer may still send the header, as it does for an order that a leaving stops.
+    let is_backups = |at| answer.at < at && !edge.sender.remembers(answer.at, at);
     match answer.word {
         Word::Delivered if !parcel.is_delivered() => Some("was not delivered, but its sender was told so"),
         Word::Expired if has_come => Some("was handed over, but its sender was told that it expired"),
@@ -65,7 +67,7 @@ fn falsehood(edge: &Edge, parcel: &Parcel, answer: &Answer) -> Option<&'static s
         Word::Superseded if has_come || parcel.is_accepted() => {
             Some("has left its sender, who called it superseded")
         }
-        Word::Superseded if parcel.replacements.iter().all(|at| *at > by) => {
+        Word::Superseded if parcel.replaced_unsent(edge.sender, is_backups).all(|at| at > by) => {
             Some("was called superseded, but no later bundle had its key")
         }
         Word::Doubted if is_backups_word_for_dead(edge, parcel, answer.at) => None,

@@ -80,6 +80,8 @@ pub(crate) struct Observer {
     acknowledged: IdMap<GrantId, u64>,
     /// By lane and run: the files that a sender has taken back, or a recipient has signed off unread.
     pub(crate) ended_files: IdSet<(GrantId, u64)>,
+    /// By lane and run: the files whose sender a relay has told that their order is blocked, once a leaving was asked.
+    files_blocked_for_leaving: IdSet<(GrantId, u64)>,
     /// The lanes, of either kind, on which a recipient has signed for the gate's notice of a leaving.
     stopped_by_leaving: IdSet<GrantId>,
     /// The files of those, by run and recipient. A restored one may sign without knowing more of the file.
@@ -244,9 +246,9 @@ impl World {
                         for pb::Ticketed { ticket, envelope } in submit.envelopes {
                             let header = Header::parse(&envelope).expect("a device submits sound envelopes");
                             let place = (header.grant, header.place.run, header.place.seq);
-                            if postern_wire::Envelope::parse(envelope)
-                                .is_ok_and(|it| it.wrapped_key().is_some())
-                            {
+                            let is_whole = postern_wire::Envelope::parse(envelope)
+                                .is_ok_and(|it| it.wrapped_key().is_some());
+                            if is_whole {
                                 observer.offered_whole.insert(header.bundle());
                             }
                             observer.submitted_places.insert(place);
@@ -259,7 +261,7 @@ impl World {
                                     .push(format!("rivals: two bundles were submitted at {place:?}"));
                             }
                             observer.tickets.insert((link, ticket), (header, queued_at));
-                            submitted.push(header);
+                            submitted.push((header, is_whole));
                         }
                     }
                     Some(from_device::Kind::Acknowledge(list)) => {
@@ -295,6 +297,7 @@ impl World {
                             .ok()
                             .filter(|it| observer.ends.contains_key(&it.other_lane()));
                         if let Some(lane) = lane.filter(|_| !cancel.is_cancellation)
+                            && !observer.files_blocked_for_leaving.contains(&(lane, cancel.run))
                             && ![lane, lane.other_lane()]
                                 .iter()
                                 .any(|it| observer.stopped_by_leaving.contains(it))
@@ -316,9 +319,9 @@ impl World {
                 (Service::Device, false) => self.observe_reply(&departure),
                 _ => {}
             }
-            for header in &submitted {
+            for (header, is_whole) in &submitted {
                 self.observe_submitted_piece(header);
-                self.note_offer(header, queued_at);
+                self.note_offer(header, !is_whole, queued_at);
             }
             self.meter_departure(&departure);
             trace::enter(self.now(), &self.hosts[from].name);
@@ -346,6 +349,7 @@ impl World {
                         self.note_sending(departure.to, header.encode());
                     }
                 }
+                answers.blocked.iter().for_each(|ticket| _ = self.note_block(departure.link, *ticket));
                 let is_audited = self.dice.percent(AUDITED_PERCENT);
                 let ticket = is_audited.then(|| self.dice.pick(&answers.stored)).flatten();
                 match ticket.map(|ticket| self.observer.tickets.get(&(departure.link, ticket))) {
@@ -356,6 +360,19 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    /// The sender gives up the file of a blocked piece, and fences it for the leaving if its order arrives after all.
+    fn note_block(&mut self, link: LinkId, ticket: u64) -> Option<()> {
+        let observer = &self.observer;
+        let (piece, _) = observer.tickets.get(&(link, ticket)).filter(|(it, _)| it.file.is_some())?;
+        let ends = observer.ends.get(&piece.grant.other_lane())?;
+        let hosts = observer.device_ids.iter().filter(|(_, id)| ends.contains(id));
+        let names = Vec::from_iter(hosts.map(|(host, _)| self.name(*host)));
+        let has_left = |it: &Event| matches!(it, Event::LeaveAsked { device, .. } if names.contains(device));
+        let file = observer.history.iter().any(has_left).then_some((piece.grant, piece.place.run));
+        self.observer.files_blocked_for_leaving.extend(file);
+        Some(())
     }
 
     /// On a budget, sending and learning each copy's end can use up the calls that would have collected.

@@ -33,13 +33,13 @@ impl World {
     }
 
     /// For an envelope that a phone has written to its socket at that time.
-    pub(super) fn note_offer(&mut self, header: &Header, at: Micros) {
+    pub(super) fn note_offer(&mut self, header: &Header, shrunk: bool, at: Micros) {
         let (observer, id) = (&self.observer, header.bundle());
         let recipient = observer.ends.get(&header.grant).filter(|_| observer.values.all.contains(&id));
         let host = recipient.and_then(|[_, to]| observer.device_ids.iter().find(|(_, it)| *it == to));
         let Some(to) = host.map(|(host, _)| self.name(*host)) else { return };
         self.observer.values.offered.insert((id, to.clone()));
-        self.observer.record(Event::Offered { at: unix(at), id: id.to_string(), to });
+        self.observer.record(Event::Offered { at: unix(at), id: id.to_string(), to, shrunk });
     }
 
     /// A backup may not know that the copy has left.
