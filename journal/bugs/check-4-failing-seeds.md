@@ -60,6 +60,8 @@ Of 20,000 at `7d748a7e`, three failed: two are [repair-821](repair-821-merges-br
 | 400045965 | A bundle came ahead of a valid order | The same gap in the check, for an order that a leaving had stopped, and a sender that was stolen before it was told. One rule now covers both causes and both ends. Test: `a_theft_may_leave_untold_an_order_that_a_leaving_has_stopped` |
 | 400043182 | A bundle was dated 5 s early | [phone-1761](phone-1761-a-full-disk-loses-the-time.md), which is open. The phone heard the time between two reboots, but its disk was full and saved none of that. The check now forgets such an answer at the next reboot, which excuses that bug. Test: `a_greeting_on_a_full_disk_counts_only_until_the_next_reboot` |
 | 400046879 | A phone dialled only dead relays for 19 s | [phone-1602](phone-1602-slow-dials-stay-in-a-dead-zone.md), which is open |
+| 400060842 | A value was called `superseded` with no successor | The check was wrong. The word was true, and the value never came. A backup from just before that word later sent the value's header, since a leaving had stopped it, and the check took that for the value. It now spares a header that a copy sends after the word, and without knowing of it. Test: `only_a_backup_may_send_anything_of_a_superseded_value_and_only_its_header` |
+| 400052592 | A file was fenced for a leaving that had stopped nothing | The check had not learnt file-1200's fence. It now also allows a leaving's fence for the very file whose piece a relay has called blocked, after a leaving of either end was asked. That the file is given up at all is [file-1603](file-1603-order-arrives-without-its-files.md), which is open |
 
 **The timer.** The fence acts 500 ms before the timer of an expiry, but only on the relay's tick of 50 ms, and the clocks' drift takes 13 ms more. [The design](../expiry-and-the-timer.md) had always said 450 ms. The promises had rounded that up to 0.5 s, and the simulator let a turn last that long while it forbade the kill. The margin cannot grow, since it, the widest checkpoint and a nonce's wait add up to the 4 s by which a bundle may end early.
 The promise still says 0.5 s. The relay keeps only 0.42 s, which `a_relay_can_stall_for_four_tenths_of_a_second_whenever_a_bundle_expires_in_its_socket` holds the relay to. The simulator lets the timer of an expiry, and not that of a lease, kill a running relay only in a throttled turn that has lasted 420 ms. The first seed was not replayed. In the second, the timer fired 470 ms into a turn. With a throttle of 500 ms in place of the pause in `expiry with bytes queued`, 2 of 150 seeds took that path, and kept every promise.

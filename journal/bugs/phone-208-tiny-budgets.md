@@ -18,6 +18,8 @@ The last two causes are from an earlier reading of those seeds, which take anoth
 | A budget that is smaller than the mail behind very many gaps is [never *done*](phone-180-small-budget-behind-a-gap.md). One of 1 byte is done behind 8, and not behind 12 | A greeting that names up to 256 gaps, 64 of an edge, was done behind 20 and not behind 40. A verdict needs all gaps named on one link, so that only moves the limit, and makes greetings [longer](phone-181-chunk-after-a-long-greeting.md) | `it_is_done_behind_very_many_gaps` |
 | The same behind over 8 envelopes that are not authentic | [phone-783](phone-783-budget-never-passes-a-forged-envelope.md) mends fewer | `it_gets_past_very_many_envelopes_that_are_not_authentic` |
 
+Receipts can do what those Welcomes do. In seed 400071293 at `19a01462c`, a phone on a budget of 22 bytes had its question answered, and began a file's chunk. Five receipts that it had not asked for on that link were on their way to it, and the call passed the allowance by 44 bytes.
+
 A call that had room for two of an ended edge's receipts sometimes brought one, which is [phone-784](phone-784-call-leaves-room-for-a-receipt.md).
 
 **Review.** The first three fixes were only read, and their tests run again.
