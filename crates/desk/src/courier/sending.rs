@@ -32,13 +32,27 @@ struct Prepared {
 
 #[derive(Default)]
 pub(super) struct Sender {
-    /// The last step has succeeded. A part that has been offered cannot be taken back with certainty, so a gateway that
+    acknowledgements: Queue,
+    orders: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Its last turn has succeeded. A part that has been offered cannot be taken back with certainty, so a gateway that
     /// is failing is offered only one.
     may_batch: bool,
 }
 
+impl Queue {
+    fn take_turn(&mut self, desk: &Desk, parts: &[PartId]) -> Result<()> {
+        let parts_max = if self.may_batch { BATCH_PARTS_MAX } else { 1 };
+        let result = send_first(desk, &parts[..parts.len().min(parts_max)]);
+        self.may_batch = result.is_ok();
+        result
+    }
+}
+
 pub(super) fn step(desk: &Desk, sender: &mut Sender) -> Result<()> {
-    let parts_max = if std::mem::take(&mut sender.may_batch) { BATCH_PARTS_MAX } else { 1 };
     let seen = desk.gateway.ordered.count();
     let (mut acknowledgements, mut orders) = (Vec::new(), Vec::new());
     for (number, sent) in desk.history.book().orders() {
@@ -49,9 +63,8 @@ pub(super) fn step(desk: &Desk, sender: &mut Sender) -> Result<()> {
     }
     // Orders leave in the order in which they were given. One that cannot leave holds up no answer to an SOS.
     let results =
-        [acknowledgements, orders].map(|parts| send_first(desk, &parts[..parts.len().min(parts_max)]));
+        [sender.acknowledgements.take_turn(desk, &acknowledgements), sender.orders.take_turn(desk, &orders)];
     results.into_iter().collect::<Result<()>>()?;
-    sender.may_batch = true;
     desk.gateway.ordered.wait(seen, IDLE_TIME);
     Ok(())
 }

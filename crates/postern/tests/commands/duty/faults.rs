@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{scope, sleep, spawn};
 use std::time::Duration;
 
@@ -157,33 +157,69 @@ fn nothing_is_lost_or_shown_twice_while_the_desk_the_gateway_and_relays_are_kill
     }
 }
 
-/// Passes the desk's calls on to a gateway, and counts those that send. It breaks them off while `is_failing`.
+/// Passes the desk's calls on to a gateway, and breaks one off unless each of its pieces `may_pass`.
+fn pass_on(
+    listener: TcpListener,
+    gateway: SocketAddr,
+    may_pass: impl Fn(&str) -> bool + Send + Sync + 'static,
+) {
+    let may_pass = Arc::new(may_pass);
+    for mut desk in listener.incoming().flatten() {
+        let may_pass = may_pass.clone();
+        spawn(move || -> io::Result<()> {
+            let (mut gateway, mut bytes) = (TcpStream::connect(gateway)?, [0; 4_096]);
+            let (mut answers, mut back) = (gateway.try_clone()?, desk.try_clone()?);
+            spawn(move || io::copy(&mut answers, &mut back).and_then(|_| back.shutdown(Shutdown::Both)));
+            while let count @ 1.. = desk.read(&mut bytes)?
+                && may_pass(&String::from_utf8_lossy(&bytes[..count]))
+            {
+                gateway.write_all(&bytes[..count])?;
+            }
+            gateway.shutdown(Shutdown::Both)
+        });
+    }
+}
+
+/// Counts the calls that send, and breaks them off while `is_failing`.
 fn count_sends(
     listener: TcpListener,
     gateway: SocketAddr,
     sends: Arc<AtomicUsize>,
     is_failing: Arc<AtomicBool>,
 ) {
-    for mut desk in listener.incoming().flatten() {
-        let (sends, is_failing) = (sends.clone(), is_failing.clone());
-        spawn(move || -> io::Result<()> {
-            let (mut gateway, mut bytes) = (TcpStream::connect(gateway)?, [0; 4_096]);
-            let (mut answers, mut back) = (gateway.try_clone()?, desk.try_clone()?);
-            spawn(move || io::copy(&mut answers, &mut back).and_then(|_| back.shutdown(Shutdown::Both)));
-            while let count @ 1.. = desk.read(&mut bytes)? {
-                let line = String::from_utf8_lossy(&bytes[..count]);
-                if line.starts_with("POST /v1/batches/bundles") || line.starts_with("POST /v1/bundles?") {
-                    let is_refused = is_failing.load(Ordering::SeqCst);
-                    sends.fetch_add(1, Ordering::SeqCst);
-                    if is_refused {
-                        break;
-                    }
-                }
-                gateway.write_all(&bytes[..count])?;
-            }
-            gateway.shutdown(Shutdown::Both)
-        });
-    }
+    pass_on(listener, gateway, move |line| {
+        let is_send = line.starts_with("POST /v1/batches/bundles") || line.starts_with("POST /v1/bundles?");
+        let is_refused = is_send && is_failing.load(Ordering::SeqCst);
+        sends.fetch_add(is_send.into(), Ordering::SeqCst);
+        !is_refused
+    });
+}
+
+/// http-1760
+#[test]
+fn an_order_that_cannot_leave_holds_up_no_answer_to_an_sos() {
+    let post = Post::with(&[("ana", "ridge")]);
+    let (listener, address) = (TcpListener::bind(post.gateway_address).unwrap(), reserve_address().unwrap());
+    let _gateway =
+        post.serve(&format!("--home hq gateway --listen {address} --token-file tokens --consumer desk"));
+    // Each try of the order hangs until the sender that it hands over is dropped, and then fails.
+    let (tell, tries) = mpsc::channel();
+    let hangs = move || {
+        let (end, ended) = mpsc::channel::<()>();
+        tell.send(end).ok();
+        ended.recv().is_err()
+    };
+    spawn(move || pass_on(listener, address, move |piece| !(piece.contains(r#""mission":"#) && hangs())));
+    post.start_desk("--dir desk --alone");
+    let dana = post.officer("Dana");
+    (0..3).for_each(|it| _ = post.net.json(&format!("--home ana send --to hq --sos help{it}")));
+    dana.awaits("/v1/news", "/sos/count", json!(3));
+    dana.order(json!({"missions": ["ridge"]}), "stuck");
+
+    let first_try = tries.recv().unwrap();
+    take_up_all(&dana);
+    drop(first_try);
+    assert!(mail(&post, "ana", 3).iter().all(|it| it["message"]["taken_up"] == true));
 }
 
 #[test]
