@@ -115,6 +115,11 @@ impl Order {
         matches!(self.terms, Terms::Given(Given { mission: Some(_), .. }))
     }
 
+    /// Whether a repeat of it sends nothing new.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        !matches!(self.terms, Terms::Given(Given { idempotency_key: None, .. }))
+    }
+
     pub(crate) fn sending(&self) -> Errand<'_> {
         match &self.terms {
             Terms::Ticket(ticket) => Errand::SendPrepared(ticket, &self.payload),

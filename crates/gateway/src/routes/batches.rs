@@ -56,9 +56,14 @@ impl Batch {
     ))]
 pub(super) async fn send_batch(
     gateway: State,
+    whole: Repeat,
     Json(batch): Json<Batch>,
 ) -> Result<Json<Vec<Bundle>>, Problem> {
     let orders = batch.check(&gateway).await?;
+    // This caller takes a repeat for safe, and it would send the bundles twice.
+    if whole.key.is_some() && !orders.iter().all(Order::is_repeatable) {
+        return Err(Problem::bad_input("`Idempotency-Key` does not cover a batch; give each bundle a `key`"));
+    }
     let served = gateway
         .call(move |device| device.serve_all(&Vec::from_iter(orders.iter().map(Order::sending))))
         .await?;

@@ -174,6 +174,8 @@ fn a_batch_is_queued_whole_and_in_order_or_not_at_all() {
     assert_eq!(batch(&[("c", "never"), ("a", "other")])["code"], "key_taken");
     assert_eq!(batch(&[("d", "never"), (" ", "never")])["code"], "bad_input");
     assert_eq!(batch(&[("e", "never"); 101])["code"], "bad_input");
+    let keyless = json!({"bundles": [{"bundle": order("ana", "never")}]}).to_string();
+    assert_eq!(gateway.ask("POST /v1/batches/bundles", ("idempotency-key", "f"), keyless).0, 400);
     assert_eq!(batch(&[("b", "two"), ("c", "three")])[0]["id"], first[1]["id"]);
     let alone = gateway.ask("POST /v1/bundles", ("idempotency-key", "a"), order("ana", "one").to_string());
     assert_eq!(alone.1["id"], first[0]["id"]);
