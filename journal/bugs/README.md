@@ -309,6 +309,8 @@ The tests are the bug's scenes, or else those that its file names.
 | http-1250 | closed | [the desk's orders crawl on a slow disk](http-1250-desk-orders-crawl-on-a-slow-disk.md) | `waiting_orders_leave_together_and_only_one_is_offered_to_a_failing_gateway`, `a_batch_is_queued_whole_and_in_order_or_not_at_all` |
 | http-1261 | closed | [an import's appointments share one operation](http-1261-import-leads-share-one-operation.md) |  |
 | http-1361 | **open** | [14 reports did not come in one overloaded run (open)](http-1361-reports-that-did-not-come.md) |  |
+| http-1760 | closed | [an order that could not leave let only one answer to an SOS go at each try](http-1760-a-stuck-order-slows-answers-to-an-sos.md) | `an_order_that_cannot_leave_holds_up_no_answer_to_an_sos` |
+| http-1761 | closed | [a batch ignored the `Idempotency-Key` header](http-1761-a-batch-ignores-the-header-key.md) | `a_batch_is_queued_whole_and_in_order_or_not_at_all` |
 | new-8 | closed | No file of its own | [test_issued_by](../../regressions/tests/test_issued_by.py) |
 | node-1 | closed | [secrets from systemd are refused](node-1-credentials-are-refused.md) | [test_secrets_from_systemd_are_refused](../../regressions/tests/relays/test_secrets_from_systemd_are_refused.py) |
 | node-2 | closed | [a node does not start behind a floating address](node-2-floating-address.md) | [test_authority_node_does_not_start_behind_a_floating_address](../../regressions/tests/relays/test_authority_node_does_not_start_behind_a_floating_address.py) |
@@ -828,6 +830,7 @@ The tests are the bug's scenes, or else those that its file names.
 | roster-1632 | closed | [the repeat of an operator's revocation waited only for the sync's](roster-1632-a-repeat-waits-for-the-syncs-revocation.md) | `a_repeat_of_an_operators_revocation_after_the_syncs_waits_for_the_operators` |
 | roster-1633 | **open** | [a revocation that crosses a sync's new phone misses it](roster-1633-revocation-crosses-a-new-phone.md) |  |
 | roster-1636 | **open** | [someone whom one sync appoints, and an overlapping one leaves out, returns as a plain member](roster-1636-an-overtaken-lead-returns-as-a-member.md) |  |
+| roster-1762 | closed | [a new team could keep a leaver from being suspended](roster-1762-a-new-team-frees-a-leaver-at-the-limit.md) | `a_new_team_keeps_no_leaver_from_being_held_where_the_two_limits_differ` |
 | truth-1 | closed | [A report called read bundles expired](truth-1-read-bundles-reported-expired.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-2 | closed | [A sender heard *expired* of a bundle that was read](truth-2-skips-believed.md) | [test_truth](../../regressions/tests/test_truth.py) |
 | truth-3 | closed | [`cancel` blocked nothing](truth-3-cancel-blocked-nothing.md) | [test_truth](../../regressions/tests/test_truth.py) |

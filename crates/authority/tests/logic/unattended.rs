@@ -329,6 +329,22 @@ fn a_new_team_keeps_no_leaver_from_being_held_and_only_the_first_roster_founds_u
     assert_eq!(rig.ask(Request::SyncRoster(next)).unwrap_err().leavers, [rig.show("dee").device.id]);
 }
 
+/// roster-1762. A sync counts a listed phone that is revoked, and a hold does not.
+#[test]
+fn a_new_team_keeps_no_leaver_from_being_held_where_the_two_limits_differ() {
+    let mut rig = Rig::new(1);
+    add_by_name(&mut rig, "desk");
+    rig.ask(mark("desk", true)).unwrap();
+    let rows = Vec::from_iter((0..150).map(|at| format!("p{at}/blue")));
+    let mut rows = Vec::from_iter(rows.iter().map(String::as_str));
+    sync(&mut rig, led_by("desk", &rows));
+    rig.revoke(device("p9"));
+    rows.splice(..3, ["p1/green", "p2/green"]);
+    let leavers = rig.ask(Request::SyncRoster(led_by("desk", &rows))).unwrap_err().leavers;
+    rig.ask(Request::HoldLeavers(RefusedRoster { leavers, ..Default::default() })).unwrap();
+    assert_eq!(rig.show("p0").device.state, DeviceState::Suspended);
+}
+
 /// roster-1621.
 #[test]
 fn two_who_leave_a_team_where_all_talk_are_an_ordinary_day_but_four_or_a_server_are_not() {

@@ -25,16 +25,34 @@ const SETTLING: &str = "a roster has gone in since the one that was refused";
 /// Whom a refusal names for [`hold`]. The `parked` may have left too, and would else keep their old missions' mail. But
 /// a new team must not make the `sure` leavers look so many that nobody is held.
 pub(super) fn to_hold(
-    state: &State,
+    call: &Call,
     (sure, parked): (Vec<DeviceIndex>, Vec<DeviceIndex>),
-    allowed: usize,
+    leavers_max: Option<usize>,
 ) -> Vec<DeviceIndex> {
-    let is_new = |it: &&DeviceIndex| {
-        let is_out = state.directory.devices()[**it].restriction.is_revoked()
-            || state.directory.leavings().is_in_no_mission(**it);
-        !is_out && state.hold_on(**it, Doubt::HasLeft).is_none()
-    };
-    if sure.iter().chain(&parked).filter(is_new).count() > allowed { sure } else { [sure, parked].concat() }
+    let (state, scope) = (call.state(), Scope::of(call));
+    let all = Vec::from_iter(sure.iter().chain(&parked).copied().filter(|it| is_in(state, &scope, *it)));
+    let new = all.iter().filter(|it| state.hold_on(**it, Doubt::HasLeft).is_none()).count();
+    match is_too_many((new, all.len()), population(state, &scope, &[]), leavers_max) {
+        true => sure,
+        false => [sure, parked].concat(),
+    }
+}
+
+fn is_in(state: &State, scope: &Scope, device: DeviceIndex) -> bool {
+    scope.shares(device)
+        && !state.directory.devices()[device].restriction.is_revoked()
+        && !state.directory.leavings().is_in_no_mission(device)
+}
+
+/// Those who could leave. A server counts only if it is among the `leavers`, which are sorted.
+fn population(state: &State, scope: &Scope, leavers: &[DeviceIndex]) -> usize {
+    let counts = |it: &DeviceIndex| leavers.binary_search(it).is_ok() || !state.is_server(*it);
+    state.directory.devices().name_holders().filter(|it| is_in(state, scope, *it)).filter(counts).count()
+}
+
+/// `all` includes those who are held already.
+fn is_too_many((new, all): (usize, usize), population: usize, leavers_max: Option<usize>) -> bool {
+    new > 0 && (new > leavers_max.unwrap_or(usual_leavers(population)) || all == population)
 }
 
 pub(super) fn hold(
@@ -44,22 +62,17 @@ pub(super) fn hold(
     refused: RefusedRoster,
 ) -> Outcome {
     let (state, scope, devices) = (call.state(), Scope::of(call), call.state().directory.devices());
-    let is_in = |it: &DeviceIndex| {
-        scope.shares(*it)
-            && !devices[*it].restriction.is_revoked()
-            && !state.directory.leavings().is_in_no_mission(*it)
-    };
-    let (mut leavers, shared): (Vec<_>, Vec<_>) =
-        said_to_have_left.into_iter().filter(is_in).partition(|it| scope.may_suspend(*it));
+    let (mut leavers, shared): (Vec<_>, Vec<_>) = said_to_have_left
+        .into_iter()
+        .filter(|it| is_in(state, &scope, *it))
+        .partition(|it| scope.may_suspend(*it));
     let mut new =
         Vec::from_iter(leavers.iter().copied().filter(|it| state.hold_on(*it, Doubt::HasLeft).is_none()));
     let mut not_undone = Vec::from_iter(shared.iter().take(LISTED_MAX).map(|it| {
         format!("{} is in other missions too, so `postern mission leave` must take it out", devices[*it].name)
     }));
-    let counts = |it: &DeviceIndex| leavers.binary_search(it).is_ok() || !state.is_server(*it);
-    let population = devices.name_holders().filter(is_in).filter(counts).count();
-    let allowed = refused.leavers_max.unwrap_or(usual_leavers(population));
-    if !new.is_empty() && (new.len() > allowed || leavers.len() == population) {
+    let population = population(state, &scope, &leavers);
+    if is_too_many((new.len(), leavers.len()), population, refused.leavers_max) {
         not_undone.push(format!(
             "the file says that {} of {population} have left, and so many suggest that it is damaged",
             check::count(new.len(), "device")

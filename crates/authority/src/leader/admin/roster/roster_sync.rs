@@ -508,9 +508,8 @@ fn review(call: &mut Call, mut comparison: Comparison, sync: SyncRoster) -> Outc
                     leavers().filter(|it| is_whole && !rows.people.unproven_movers.contains_key(&it.device));
                 let mut parked = comparison.parked(call.state(), &regroupings, &doubtful_missions);
                 parked.retain(|_| is_whole);
-                let allowed = allowance.leavers.unwrap_or(unusual::usual_leavers(*population));
                 let held =
-                    refusal::to_hold(call.state(), (sure.map(|it| it.device).collect(), parked), allowed);
+                    refusal::to_hold(call, (sure.map(|it| it.device).collect(), parked), allowance.leavers);
                 let leavers = held.into_iter().take(FRAME_ROWS_MAX).map(|it| devices[it].id).collect();
                 return Err(Error { leavers, ..unusual::refusal(objection) });
             }
