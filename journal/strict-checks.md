@@ -115,6 +115,9 @@ A model that wrote none of them read each. Only the operators' model was run.
 | `test_upgrade_under_load.py` has no alerts, and no files on three edges | New, so nothing is lost. But it leaves out the very case of check-1762 |
 | The operators' model breaks commands off | Stricter, with three allowances. Two were too wide, as below. The third lets the operator finish a refused move, and is now a known issue |
 | `model::month` always passes `--new-mission '*'` | An easier workload, which follows the fix of roster-1500. Half of its seeds now also demand that a job without it suspends a parked leaver |
+| `5f9223fbb`: in the model, an unlisted name with a held explicit edge leaves too | Stricter, since the model had shared the leak. The limited key's wider reach in that commit needs a device with no mission, whose returns are all to the key's own |
+| `d318d2ca0`: a backup may send the header of a superseded value | A true correction. It must come after the answer, from a copy that does not know it, and the value itself may still never come |
+| `d318d2ca0`: a leaving's fence for a file whose piece was called blocked | **An excuse,** for [file-1603](bugs/file-1603-order-arrives-without-its-files.md), which is listed. It rests on the relay's word, and on any earlier leaving of either end, of whichever mission and however old. It has no test |
 
 **Made strict again.** The audit's comparison had dropped a revocation's stand-in in every seed, and now does so only where commands are broken off. And any order could be skipped half way through a command that held it, such as a suspension. That now needs an end that is out of the mission in the model. Of the 200 seeds from 420001000, the same four fail as before.
 
