@@ -219,6 +219,12 @@ fn no_move_takes_a_leaver_for_one_who_is_still_on_her_way_from_an_earlier_missio
     play_interrupted(420_001_371, &mut String::new());
 }
 
+/// restore-1637
+#[test]
+fn a_kept_sync_holds_the_edges_that_tending_leaves_to_a_remainder_during_its_dry_run() {
+    play_interrupted(420_002_426, &mut String::new());
+}
+
 /// roster-1630 and restore-1631
 #[test]
 fn the_repeat_of_a_sync_that_was_bringing_a_leaver_back_ends_as_one_try_would() {

@@ -55,6 +55,8 @@ struct Preview {
     seen: Seen,
     so_far: SoFar,
     task: Task,
+    /// Hubs' remainders are yet to be counted after the dry run. Tending can make one while that is under way.
+    recounts_remainders: bool,
 }
 
 impl Preview {
@@ -66,14 +68,16 @@ impl Preview {
             .as_mut()
             .map(|(it, once)| Attempt::of(state, operation.asker, it, *once, Hash::default()));
         let so_far = SoFar { attempt: attempt.unwrap_or_default(), ..SoFar::nothing(operation.what.role) };
+        let recounts_remainders =
+            is_first && request.as_ref().is_some_and(|(it, _)| may_have_left_remainder(it));
         let task = Box::new(move |call: &mut Call| match request.take() {
-            Some((request, _)) if is_first && may_have_left_remainder(&request) => {
+            Some((request, _)) if recounts_remainders => {
                 add_remainders(call, move |call| look_at(call, request, is_first))
             }
             Some((request, _)) => look_at(call, request, is_first),
             None => unreadable(call),
         });
-        Self { operation, operator, seen: Seen::of(state, reign), so_far, task }
+        Self { operation, operator, seen: Seen::of(state, reign), so_far, task, recounts_remainders }
     }
 }
 
@@ -95,6 +99,11 @@ impl Weighing {
             Ok(Step::Encoded(_) | Step::ToNode(_)) => None,
             Err(error) => Some(error),
         };
+        if preview.recounts_remainders && refusal.is_none() && !call.state().directory.remainders.is_empty() {
+            call.go_on();
+            let task = Box::new(|call: &mut Call| add_remainders(call, |_| done(Response::Done)));
+            return self.under_way = Some(Preview { task, recounts_remainders: false, ..preview });
+        }
         let (operation, losses) = (&preview.operation, call.so_far.losses.take().unwrap_or_default());
         self.looked_at.insert(operation.id, (preview.seen, call.turn.now));
         let edges = losses.movers.as_ref().map(|_| preview.seen.edges);
