@@ -782,7 +782,7 @@ The tests are the bug's scenes, or else those that its file names.
 | restore-1623 | closed | [the repeat of a replacement blamed another request, and invited no phone](restore-1623-repeat-of-a-replacement-without-its-card.md) | `the_repeat_of_a_replacement_whose_new_card_a_restore_has_lost_invites_the_phone` |
 | restore-1631 | closed | [a limited key lost its say over someone whose return a restore had cut short](restore-1631-a-return-without-its-card.md) | `a_limited_key_still_decides_about_one_whose_return_a_restore_has_left_without_its_card`, `the_repeat_of_a_sync_that_was_bringing_a_leaver_back_ends_as_one_try_would` |
 | restore-1634 | **open** | [after a restore, a sync's repeat can leave a returner's edge held](restore-1634-a-syncs-repeat-leaves-an-edge-held.md) |  |
-| restore-1637 | **open** | [after a restore, a kept sync did not hold the rest of a hub's leaving](restore-1637-a-kept-sync-misses-a-hubs-last-part.md) |  |
+| restore-1637 | closed | [after a restore, a kept sync did not hold the rest of a hub's leaving](restore-1637-a-kept-sync-misses-a-hubs-last-part.md) | `a_kept_sync_holds_the_edges_that_tending_leaves_to_a_remainder_during_its_dry_run` |
 | restore-1638 | **open** | [after a restore, a release can free mail that a narrower rule holds](restore-1638-a-release-passes-a-narrower-rule.md) |  |
 | roster-1 | closed | [A hire date of `15-Mar-98` kept a leaver in](roster-1-two-digit-hire-year.md) | [test_rosters](../../regressions/tests/test_rosters.py) |
 | roster-2 | closed | [`Fired` and `Formerly employed` meant "stays"](roster-2-status-half-understood.md) | [test_rosters](../../regressions/tests/test_rosters.py) |

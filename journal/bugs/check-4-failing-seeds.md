@@ -91,7 +91,7 @@ With those fixes, four of the 600 still fail. Of 600 fresh ones from 420002000, 
 
 | seed | what it shows | cause |
 | --- | --- | --- |
-| 420002426 | A hub's mail passes behind a kept sync | [restore-1637](restore-1637-a-kept-sync-misses-a-hubs-last-part.md), open |
+| 420002426 | A hub's mail passes behind a kept sync | [restore-1637](restore-1637-a-kept-sync-misses-a-hubs-last-part.md), fixed |
 | 420002046 | A release frees mail that the model holds | [restore-1638](restore-1638-a-release-passes-a-narrower-rule.md), open |
 | 420002034, 420002082, 420002388 | An edge stays held after a return's repeat | restore-1634 |
 | 420002598 | A leaver comes back as a plain member | roster-1636 |

@@ -8,4 +8,7 @@
 
 **What to do.** Read the release's preview, which counts what it will free.
 
-**A fix** would mark a hold as run out only if a permit's end has passed.
+**A fix** would mark a hold as run out only if a permit's end has passed. By reading, that alone is not safe, for two reasons.
+
+- The mark is worked out as an entry is applied, and is part of the revocation. Entries of 0.6.0 must go on making the same revocations, so the new rule needs a change of its own in the log.
+- After a restore, `resume_closing` holds the rest of a leaving hub's edges under a later number and date. No permit's end has passed there either, and only the mark lets her last reports be released.
