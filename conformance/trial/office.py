@@ -42,7 +42,7 @@ class Roster:
     def command(self) -> list[object]:
         rows = "".join(f"{name},{mission},id-{name}\n" for name, mission in self.missions.items())
         Path("roster.csv").write_text(f"device,mission,id\n{rows}")
-        unattended = ["--yes", "--default-lead", "post", "--revoke-after", f"{REVOKE_AFTER_S}s"]
+        unattended = ["--yes", "--default-lead", "post", "--new-mission", "*", "--revoke-after", f"{REVOKE_AFTER_S}s"]
         return ["device", "sync", "roster.csv", *unattended]
 
     def drop(self, phone: Phone) -> None:
