@@ -370,6 +370,11 @@ From second 20 to 30 the leader's helper threads then used a whole core, and the
 | `return` | 13% | 3% | 15% | 6% | 17% | 27% | 0% | 17% | 1% | 0% | 0% | 61%; 84% |
 | `finale` | 10% | 3% | 16% | 5% | 15% | 25% | 3% | 24% | 0% | 0% | 0% | 47%; 76% |
 
+## The whole target again
+
+The first run's p99 measured starved drivers, and three fixes have followed it.
+**With 60 drivers in place of 36, which targets does the final code meet? Are the waits behind the thieves gone, and does the stall recur?** Neither showed in a quarter of the fleet, so this needs the whole of it.
+
 ## Slow machines on one, after the workers and the choice of a custodian
 
 `bench/muster slow --seed 7301` on one machine, three runs of each build in turn. That build also had a wider first placement, which has since been taken back. [The manual](../docs/performance.md#the-whole-fleet-on-slow-machines) has a later build's figures.
