@@ -4,14 +4,18 @@
 
 ## The main job
 
+Where a row has two figures for the whole target, they are those of [its first run](where-the-time-goes.md#the-whole-target), with 36 drivers, and [its second](where-the-time-goes.md#the-whole-target-again), with 60. Hosts took 11 to 15% of the relays' cores in the first, and 18 to 23% in the second.
+
 | target | measured | cause |
 | --- | --- | --- |
-| The incident: reconnect p99 of 1 s | 4.3 s | Drivers that had lost half of their cores. Without them it is about 1.3 s, and nearly half of those phones were sent on to a farther zone, which [has changed since](the-price-of-distance.md). [The classes](where-the-time-goes.md#the-whole-target) |
-| Its longest, 5 s | 192 s | [The phone knew only former custodians](bugs/custody-1660-all-custodians-are-former-ones.md), which is fixed. Phones whose only working relay was refilling another took up to 8 s |
-| Everyone comes online: reconnect and accept p99 of 1 s | 10.2 and 2.5 s | Two starved drivers. The others had about 1.2 and 0.36 s, and four in five of their slowest were sent on |
-| A zone dies: accept p99 of 1.5 s | 2.2 s | Half of the slow accepts were due in the first 10 s, while senders found their relay dead and moved. Why that takes so long is not traced. The rest came in bursts at a few relays |
-| No phone stalls | 40 to 75 s, for a few that were connected | [Not traced](bugs/phone-1661-a-few-phones-stall-for-a-minute.md) |
-| The revocation of 30,000 in 12 s | 19.9 s | Half is the wait for the leases of relays that are cut off. [Then the answer waits for the phones' cards](where-the-time-goes.md#the-revocation) |
+| The incident: reconnect p99 of 1 s | 4.3 and 8.7 s | First, drivers that had lost half of their cores. Without them it was about 1.3 s. Second, [a relay that had lost 62% of its cores](bugs/custody-1380-heirs-in-the-incident.md) beside a dead one and one on an old disk, and phones with only one relay that could serve |
+| Its longest, 5 s | 192 and 65 s | First, [the phone knew only former custodians](bugs/custody-1660-all-custodians-are-former-ones.md), which is fixed. Second, that starved relay |
+| Its accept p99 of 1 s, and live delivery p99 of 2 s | 0.996 and 10.7 s; 1.1 and 30 s | The slow accepts ended most often at the same relays. We think that their second copies waited for the starved one, but that is not traced |
+| Everyone comes online: reconnect and accept p99 of 1 s | 10.2 and 1.7 s; 2.5 and 0.67 s | First, two starved drivers. Second, four drivers had 70% of the slowest phones. The others had about 1.2 s in both runs, and most of their slowest were sent on by a busy relay |
+| A zone dies: reconnect p99 of 1 s | 0.96 and 3.8 s | Nearly all of the second run's slowest were due in the first 10 s, and 84% had a custodian among four that had lost about half of their cores. With a zone dead, a verdict needs both custodians that are left |
+| A zone dies: accept p99 of 1.5 s | 2.2 and 4.1 s | Half or more of the slow accepts were due in the first 10 s, while senders found their relay dead and moved. Why that takes so long is not traced |
+| No phone stalls | Up to 66 and 89 s, for a few that were connected | [Not traced](bugs/phone-1661-a-few-phones-stall-for-a-minute.md) |
+| The revocation of 30,000 in 12 s | 19.9 and 15.5 s | 10 s are the wait for the leases of relays that are cut off. [Then the answer waits for the phones' cards](where-the-time-goes.md#the-revocation), by our reading of the code. That part is not traced |
 | The incident on one disk: reconnect, accept and live delivery | Up to 3.8, 7.9 and 3.1 s | [Not traced](bugs/custody-1381-a-late-tail-on-one-machine.md). We suspect the shared disk |
 | An election beside a slow disk stops deliveries for 4 s | 4.8 s | It took 3.7 s with no revocation under way. [The other second is not traced](elections.md) |
 | 8 µs of the relays' CPU for a bundle | 14 to 19 µs | [A flat profile](halving-the-work.md#what-holds-it-back). All the steps that we know of would leave 11 |
@@ -44,7 +48,7 @@
 | target | measured | cause |
 | --- | --- | --- |
 | 5 million grants in 25 s | 77 s | [Signing alone takes 35 s of CPU](national-fleet.md#five-million-grants), and the leader's one thread waits for it |
-| The leader in 1 GB | 1.2 to 1.5 GB, and 2.0 GB with 60 relays | [A grant takes about 140 bytes](national-fleet.md#five-million-grants), and an import's plan 200 MB. The rest with 60 relays is not traced |
+| The leader in 1 GB | 1.2 to 1.5 GB, and up to 2.2 GB with 60 relays | [A grant takes about 140 bytes](national-fleet.md#five-million-grants), and an import's plan 200 MB. The rest with 60 relays is not traced |
 | Revoking 30,000 in 0.5 s | 3.6 s | [The answer waits for a signed card for each phone](bugs/restore-544-many-revoked-phones-get-no-word.md) |
 | A revocation in 1 s beside a hub's change | 1.1 to 3.9 s | [The change's first entry walks all the hub's grants](hubs-in-parts.md#what-is-left). That is from reading the code |
 | 40,000 phones fetch their grants in 10 s | 14 s | [One driver checks all their signatures](national-fleet.md#grants-that-took-a-minute-to-reach-phones), which real phones would share |

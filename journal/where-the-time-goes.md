@@ -8,7 +8,7 @@ The answer decides whether to give each relay less to do, to move the slow ones'
 
 Release 0.6.0 [answered it at full size](where-the-time-went-in-0.6.0.md): the tail came from one thread on a slow machine, while other cores were idle.
 
-[The whole target](#the-whole-target) has the latest answer. The sections before it are about a quarter of the fleet.
+[The whole target](#the-whole-target) and [its second run](#the-whole-target-again) have the latest answer. The sections before them are about a quarter of the fleet.
 
 ## The question for 0.7.0
 
@@ -374,6 +374,84 @@ From second 20 to 30 the leader's helper threads then used a whole core, and the
 
 The first run's p99 measured starved drivers, and three fixes have followed it.
 **With 60 drivers in place of 36, which targets does the final code meet? Are the waits behind the thieves gone, and does the stall recur?** Neither showed in a quarter of the fleet, so this needs the whole of it.
+
+`59496da5d` played it once with seed 91847, with the same workload and the same set-up of the relays. That took 30 minutes and 354 core-hours. The drivers also listed their stuck sockets every 8 s.
+All 240 parts of the history passed the fleet's checker, and the second checker passed the 114 that it finished. [The manual](../docs/performance.md#the-incident-on-separate-machines) has both runs' figures.
+
+**No reconnect target is met, and the incident is worse than in the first run.** This time the drivers are not the cause: the 41 that kept up had a p99 of 4.2 to 24 s of their own, with a median of 9.1.
+Hosts took 22% of the relays' cores in the incident, against 14%, and the relay that lost the most was one that the faults leave alone with its mailboxes.
+
+### The incident's slowest 1,000 phones
+
+| their custodians | phones | median, s | longest |
+| --- | --- | --- | --- |
+| `west:0`, which was starved, `north:0` on its old disk, and the dead `south:0` or its heir | 682 | 35 | 65 |
+| `west:1`, which was cut off, a southern relay that was dead or hung, and `north:9` or `north:1` | 316 | 12 | 20 |
+| Others, whose custodians were not recorded | 2 | | 18 |
+
+- **One starved relay held up all its mailboxes.** `west:0` lost 62% of its cores throughout, and its serving thread got half a core. From second 8 to 74 it handed over 3,400 bundles a second, where `north:0` handed over 15,000 while it served. Up to 496 drains waited in its line, for up to 12 s.
+  It was also an heir of `west:19`, with 38 partitions that were not whole from the first second to the last. That is [custody-1380](bugs/custody-1380-heirs-in-the-incident.md), and the quarter's worse run had it too.
+- **Its peers could not take the load.** `north:0` was down to 50 partitions that were not whole within 10 s of its restart. It then stayed above 30 until second 77, and repaired 170 bundles a second in the mean. We think that `west:0` had the only whole copies of those, but no metric names them.
+  The mending of [a restart beside a starved heir](proofs-in-place-of-waits.md#a-restart-beside-a-starved-heir) was in this build. It is for an heir that lacks the mail, and does not help if the starved relay is the one that has it.
+- **Phones went round in circles.** All 682 were sent on as `busy`. In the traces that we read, `north:0` and the southern heir welcome a phone and send no mail for a second. `west:0` sends it on several times, and serves it in the end.
+- **A phone with one serving custodian waited for that one.** `north:9` lost 24% of its cores, and had up to 326 drains waiting. In the traces, its mail took 7 s or more, or the phone kept trying the other two. Why the mail took longer than that relay's line, which never passed 2 s in the samples that we read, is not traced.
+- **Sends suffered with them.** There were 43,800 accepts of over a second, and 36,714 refusals as `no_second_zone`. They ended most often at `west:0`, `north:9` and `south:9`. We have not traced one. The repair after the incident took 153 s.
+- **The waits behind the thieves did not show** among the slowest, since all of those had one of the two groups of custodians above or dialled them. A wait of under 8 s could hide below them.
+
+### The other phases
+
+- **The muster's p99 fell from 10.2 to 1.7 s, which we put down to the added drivers.** Four drivers, whose hosts took half of their cores, still had 70% of the slowest phones. The 56 others had 0.99 to 1.8 s, with a median of 1.2 as before. Two thirds of their slowest were sent on as `busy`.
+  So [counting the distance](the-price-of-distance.md) shows no gain here, though the relays had less CPU than in the first run.
+- **The redial's p99 rose from 0.96 to 3.8 s.** Of its slowest 3,700 phones, 3,694 were due in the first 10 s. 3,111 had a custodian among `south:7`, `south:14`, `south:18` and `north:13`, which lost 46 to 58% of their cores. Their longest step was the wait for the verdict, which needs the one other custodian that is left.
+- The revocation took 15.5 s.
+- **The stall recurred** in the finale. [Its file](bugs/phone-1661-a-few-phones-stall-for-a-minute.md) has what both runs show.
+
+### What the two runs cannot say
+
+- Code, seed, hosts and the number of drivers all changed. So they cannot say whether the later code made the incident or the redial worse. Only turns on the same machines could.
+- The lists of slow bundles lack part of the history.
+
+### Next leads
+
+1. Play the incident on one machine with `west:0` held to under half of its CPU, and with both builds in turn. Then let a starved relay that has the only whole copy refill a healthy peer before it serves drains.
+2. Do not send a phone on as `busy` to a custodian that is not whole.
+3. Keep the steps of a connected phone that is delayed, as the driver does for a reconnect.
+
+### The second run's tables
+
+#### Time, in seconds
+
+| phase | took | limit | by its schedule | by the cores | by the disks | half of the relays done | 90% | the last | the tail |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up | 350 |  |  |  |  |  |  |  |  |
+| `fill` | 256.9 | 35.4 | 0.0 | 29.2 | 35.4 | 144.1 | 151.2 | 151.4 | 0.2 |
+| `connect` | 11.1 | 10.0 | 10.0 | 0.1 | 0.0 | 10.1 | 10.1 | 10.7 | 0.6 |
+| `steady` | 61.5 | 60.0 | 60.0 | 0.2 | 0.1 | 60.1 | 60.1 | 60.2 | 0.1 |
+| `lead-in` | 66.3 | 66.0 | 66.0 | 0.2 | 0.1 | 66.1 | 66.2 | 66.2 | 0.1 |
+| `incident` | 88.4 | 75.0 | 75.0 | 1.4 | 3.8 | 75.2 | 75.4 | 88.1 | 12.6 |
+| `recovery` | 154.6 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `muster` | 68.0 | 60.0 | 60.0 | 2.6 | 7.1 | 63.2 | 66.0 | 67.6 | 1.6 |
+| `redial` | 68.2 | 60.0 | 60.0 | 0.4 | 0.1 | 60.8 | 61.5 | 62.0 | 0.4 |
+| `return` | 28.5 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| `finale` | 101.6 | 0.0 | 0.0 | 0.0 | 0.0 |  |  |  |  |
+| All phases | 905 | 366 |  |  |  |  |  |  |  |
+
+#### Where the slowest 1% of reconnects waited, if their p99 is over a second
+
+| phase | relay | part of their wait | bundles, over the median | processor, over the median | stolen | its busiest thread ran | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `incident` | `relay:west:0` | 50% | 0.5 | 0.98 | 62% | 98% | a slower machine; one thread was full |
+| `incident` | `relay:north:0` | 12% | 1.0 | 1.31 | 4% | 64% | a fault (rollback, start) |
+| `incident` | `relay:south:9` | 8% | 1.4 | 0.87 | 4% | 68% | waiting for others |
+| `incident` | `relay:north:9` | 7% | 0.9 | 1.05 | 24% | 86% | a slower machine; one thread was full |
+| `muster` | `relay:west:3` | 6% | 0.5 | 0.93 | 54% | 92% | a slower machine; one thread was full |
+| `muster` | `relay:west:10` | 5% | 0.5 | 1.04 | 62% | 91% | a slower machine; one thread was full |
+| `muster` | `relay:west:17` | 4% | 0.5 | 0.97 | 54% | 92% | a slower machine; one thread was full |
+| `muster` | `relay:north:8` | 4% | 1.0 | 0.97 | 18% | 67% | waiting for others |
+| `redial` | `relay:south:7` | 13% | 0.4 | 0.87 | 58% | 95% | a slower machine; one thread was full |
+| `redial` | `relay:south:16` | 11% | 1.4 | 0.83 | 4% | 66% | waiting for others |
+| `redial` | `relay:south:13` | 10% | 1.3 | 1.38 | 7% | 75% | waiting for others |
+| `redial` | `relay:south:14` | 10% | 0.8 | 0.91 | 45% | 92% | a slower machine; one thread was full |
 
 ## Slow machines on one, after the workers and the choice of a custodian
 

@@ -624,7 +624,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1252 | closed | [no room was held for records that a merge carries](phone-1252-no-room-held-for-carried-records.md) | `nor_does_sweeping_the_records_that_a_merge_has_carried` |
 | phone-1600 | closed | [a notice called a joiner no member](phone-1600-notice-calls-a-joiner-no-member.md) | `no_backup_sends_a_joiner_the_order_that_its_original_has_asked_to_block` |
 | phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
-| phone-1661 | **open** | [at full size, a few connected phones stalled for 40 to 75 s (open)](phone-1661-a-few-phones-stall-for-a-minute.md) |  |
+| phone-1661 | **open** | [at full size, a few connected phones stalled for up to 89 s (open)](phone-1661-a-few-phones-stall-for-a-minute.md) |  |
 | phone-1681 | **open** | [a validity can end up to 6 s early, where the manual says 4 s (open)](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
 | phone-1761 | **open** | [a phone with a full disk forgets the time that it heard (open)](phone-1761-a-full-disk-loses-the-time.md) | `may_be_unsaved` |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |

@@ -9,3 +9,5 @@ With a new seed the heirs were filled in time, and the p99 was 1.4 s. With the f
 
 Those 39 s did not need the heir to fill. They had [two causes at the relay that restarted beside it](../proofs-in-place-of-waits.md#a-restart-beside-a-starved-heir), which are mended. That has only been timed in the simulator.
 A starved heir still serves and fills slowly. At full size, phones also waited 4 to 8 s at a relay that was refilling while a second hung. [One rule for that](../the-price-of-distance.md#tried-and-not-kept) did more harm than good.
+
+In [the whole target's second run](../where-the-time-goes.md#the-whole-target-again), which had those mendings, an heir's host took 62% of its cores, and the other two custodians of many of its mailboxes failed. The p99 was 8.7 s, and the longest took 65 s. That relay kept all its 214 partitions throughout.

@@ -17,6 +17,6 @@ What it remembers is never a ground for serving, since the phone may have been r
 | Have the authority name the phone's own custodians | The phone would have to say who it is to a server whose key it does not know yet |
 | Let more strangers in | The thieves would take the relay's cores again |
 
-**Tests.** `a_former_custodian_shows_a_caller_the_way_ahead_of_strangers`, which fails without the fix, and `a_dropped_card_names_its_caller_only_for_a_partition_elsewhere_and_until_a_retirement`. The gain has not been timed by itself.
+**Tests.** `a_former_custodian_shows_a_caller_the_way_ahead_of_strangers`, which fails without the fix, and `a_dropped_card_names_its_caller_only_for_a_partition_elsewhere_and_until_a_retirement`. The gain has not been timed by itself. In [the second run](../where-the-time-goes.md#the-whole-target-again) no such phone was among the slowest, which all took over 8 s for other causes.
 
 **Cost.** About 60 bytes of memory for each dropped card, until the card returns or the relay restarts. A phone whose former custodians have all restarted or died is still a stranger.
