@@ -38,9 +38,10 @@ The brief has five promises, which the manual numbers P1 to P6, and P7 is the ma
 
 ## Results
 
-All runs had optimized programs, on one machine with 32 cores at a load average of 110 to 300. The check got two to five of those cores, so relays were often killed by their own timers.
+All runs had optimized programs, on one machine with 32 cores. Before `f541e9caa`, its load average was 110 to 300 and the check got two to five of the cores, so relays were often killed by their own timers.
+The check was repeated at `f541e9caa`, at a load average of 60 to 110. Later commits, such as the fix of restore-1637, were not in those programs.
 
-**No run lost, leaked, reordered or repeated a bundle.** One bundle was called expired 0.28 s sooner than the manual allowed.
+**No run that was judged lost, leaked, reordered or repeated a bundle.** One bundle was called expired 0.28 s sooner than the manual allowed.
 
 | run | code | seed | result |
 | --- | --- | --- | --- |
@@ -52,9 +53,12 @@ All runs had optimized programs, on one machine with 32 cores at a load average 
 | `office`, 19 minutes | `0e53486da` | 1392495967 | **Failed** one of 32 checks: one wait of 180 s for a clean status ran out, with `relay_overloaded`, `link_thin` and `revocation_pending`. The others held, on 320,000 deliveries and 103 thieves. Every plant was caught |
 | `field`, 11 minutes | `0e53486da` | 476186000 | **Failed** by three faults of the recorder and the trial, which are below |
 | `field`, 11 minutes, with those mended | `691573c0a` | 1681039179 | Passed all 29 checks, on 338,000 deliveries. Every plant was caught |
+| `field`, 8 minutes | `f541e9caa` | 3513946967 | Passed all 29 checks, on 359,000 deliveries and 103 thieves. Every plant was caught |
+| The five new storms, in four runs | `f541e9caa` | 301552971 | P1 to P7 held in all four. One run **failed** the second checker's `progress`, for two bundles: check-1690 |
+| `office` | `f541e9caa` | 3513946967 | **Failed**, with no verdict: the trial was out of date, and crashed in its second story, as the findings explain |
 
 One more `field` ended unjudged: on about a core, a zone's refill was not over in 180 s, and the trial crashed at a `status` that had timed out. Other runs were stopped early to free the cores.
-Even in the run that passed, the driver was up to 37 s behind, and half of its accepts took over 4.7 s. So these runs say nothing about speed, and time P2 to P4 less sharply than a quiet machine would.
+Even in the run that passed at `691573c0a`, the driver was up to 37 s behind, and half of its accepts took over 4.7 s. So these runs say nothing about speed, and time P2 to P4 less sharply than a quiet machine would.
 
 ### Findings
 
@@ -62,6 +66,8 @@ Even in the run that passed, the driver was up to 37 s behind, and half of its a
 | --- | --- |
 | A sender's doubt about the time and a relay's add up, to 4.28 s in that case | [phone-1681](bugs/phone-1681-a-validity-can-end-over-4-s-early.md). It is open. The promise and the checkers allow only 4 s |
 | Starved relays on loopback made `status` advise more bandwidth | [truth-1682](bugs/truth-1682-a-starved-relay-looks-like-a-full-network.md). The message now names both causes |
+| A restored sender gave up two bundles as `unknown`, on an edge that had been revoked and granted again without its knowledge | [check-1690](bugs/check-1690-a-doubted-bundle-ends-as-unknown.md). It is open. The second checker allows only `in_doubt` there |
+| Since `949a1ab7e`, an unattended sync refuses a new mission unless it has `--new-mission`, which `office` did not pass | The trial's own fault, and `bb682ce1d` adds the option. The crash cut the record off with mail still on its way, so it cannot be judged: it shows thousands of bundles as not delivered, and 61 deliveries in its last 0.2 s whose sends had not been written yet. Expiry, order and P7 held as far as it goes |
 | P7's exception is wider than it has to be | [Below](#is-p7s-exception-forced) |
 | Four of 397,547 handovers seemed to come up to 0.35 s after their expiry | The recorder. Each sender had only slow answers, so the expiry that `send` returned was a guess, 2.3 to 2.7 s early, and the library dates such a bundle again. The driver took it for the signed one. All four came at least 2 s before the expiry that was asked for. The history does not hold the signed dates, so that cause is by reading. The driver now asks `dates_at_once` |
 | The driver reported that a repair had timed out after 360 s, when 21 s had passed | It had overslept between two looks. Mended |

@@ -73,6 +73,7 @@ The tests are the bug's scenes, or else those that its file names.
 | check-651 | closed | [P5 failed a backup that showed what it held](check-651-order-across-a-recipients-backups.md) | `a_backup_may_show_what_it_held_after_a_later_bundle_that_it_never_had` |
 | check-822 | closed | [a drill gives a restarted relay no time to copy large files](check-822-drill-ignores-large-files.md) |  |
 | check-1251 | closed | [a redraw replaces the button that an officer is about to click](check-1251-redraw-replaces-a-button.md) | `two_officers_work_a_shift` |
+| check-1690 | **open** | [a restored sender gave up valid bundles as *unknown*, where the checker allows only `in_doubt` (open)](check-1690-a-doubted-bundle-ends-as-unknown.md) |  |
 | check-1762 | **open** | [one report of a broken P2 is explained, but was not traced (open)](check-1762-a-reported-leak-was-not-traced.md) |  |
 | console-1 | closed | [a device's page says "revoked" while the revocation is pending](console-1-pending-looks-done.md) | [test_pending_restriction_looks_done](../../regressions/tests/permission/test_pending_restriction_looks_done.py) |
 | console-2 | closed | [Cancel on a slow "New invite" voided the old one, and showed none](console-2-cancel-voids-the-invite.md) | `cancel_on_a_slow_new_invite_leaves_the_operator_one_that_works` |
