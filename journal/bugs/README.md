@@ -290,6 +290,7 @@ The tests are the bug's scenes, or else those that its file names.
 | file-1401 | closed | [`resend` left out a file that a damaged store had lost](file-1401-resend-leaves-out-a-lost-file.md) | `a_rescue_counts_only_the_whole_files_of_an_unsent_bundle` |
 | file-1403 | closed | [an unsent bundle could lose its files](file-1403-files-erased-ahead-of-their-unsent-bundle.md) | `a_file_that_ends_ahead_of_its_unconfirmed_bundle_is_kept_for_sending_again` |
 | file-1603 | **open** | [an order arrives after a return, and its files do not](file-1603-order-arrives-without-its-files.md) | `a_file_that_relays_have_refused_for_a_leaving_is_not_called_damaged` |
+| file-1604 | **open** | [a restored recipient calls a file damaged that it once had](file-1604-damaged-after-two-restores.md) |  |
 | http-1 | closed | [the gateway reset a slow but steady reader](http-1-steady-reader-is-reset.md) | [test_event_stream_is_reset_under_a_steady_reader](../../regressions/tests/devices/test_event_stream_is_reset_under_a_steady_reader.py) |
 | http-2 | closed | [the event stream was mute behind nginx](http-2-stream-is-mute-behind-nginx.md) | [test_event_stream_is_mute_behind_nginx](../../regressions/tests/devices/test_event_stream_is_mute_behind_nginx.py) |
 | http-3 | closed | [a large upload's refusal was lost, and the APIs kept an expired certificate](http-3-lost-refusal-and-old-certificate.md) | [test_gateway_and_admin_api_keep_an_expired_certificate](../../regressions/tests/devices/test_gateway_and_admin_api_keep_an_expired_certificate.py), [test_refusal_of_a_large_upload_is_lost](../../regressions/tests/devices/test_refusal_of_a_large_upload_is_lost.py) |
