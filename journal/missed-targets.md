@@ -18,7 +18,7 @@ Where a row has two figures for the whole target, they are those of [its first r
 | The revocation of 30,000 in 12 s | 19.9 and 15.5 s | 10 s are the wait for the leases of relays that are cut off. [Then the answer waits for the phones' cards](where-the-time-goes.md#the-revocation), by our reading of the code. That part is not traced |
 | The incident on one disk: reconnect and accept p99 of 1 s, and the longest reconnect of 5 s | 2.2 to 7.5 s; 2.0 to 8.1 s; up to 9.9 s | [Not traced](bugs/custody-1381-a-late-tail-on-one-machine.md). We suspect the shared disk: with the data in memory, on another machine, a later build had at most 0.67, 0.39 and 1.7 s, and 0.6.0 lost its tail too |
 | An election beside a slow disk stops deliveries for 4 s | 4.8 s | It took 3.7 s with no revocation under way. [The other second is not traced](elections.md) |
-| 8 µs of the relays' CPU for a bundle | 14 to 19 µs | [A flat profile](halving-the-work.md#what-holds-it-back). All the steps that we know of would leave 11 |
+| 8 µs of the relays' CPU for a bundle | 14 to 16 µs | [A flat profile](halving-the-work.md#what-holds-it-back). All the steps that we know of would leave 11 |
 | Twice Valkey's rate, at 36 µs | 1.3 times, at 58 to 63 µs, in 0.6.0 | [Cache misses, and a system call each way for nearly every message](speed-against-valkey.md#the-profile-after-that-and-what-holds-it-back) |
 
 ## A full relay
