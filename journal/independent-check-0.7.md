@@ -56,6 +56,7 @@ The check was repeated at `f541e9caa`, at a load average of 60 to 110. Later com
 | `field`, 8 minutes | `f541e9caa` | 3513946967 | Passed all 29 checks, on 359,000 deliveries and 103 thieves. Every plant was caught |
 | The five new storms, in four runs | `f541e9caa` | 301552971 | P1 to P7 held in all four. One run **failed** the second checker's `progress`, for two bundles: check-1690 |
 | `office` | `f541e9caa` | 3513946967 | **Failed**, with no verdict: the trial was out of date, and crashed in its second story, as the findings explain |
+| `office`, 9 minutes, with the trial mended | `f541e9caa` | 1739232317 | Passed all 32 checks |
 
 One more `field` ended unjudged: on about a core, a zone's refill was not over in 180 s, and the trial crashed at a `status` that had timed out. Other runs were stopped early to free the cores.
 Even in the run that passed at `691573c0a`, the driver was up to 37 s behind, and half of its accepts took over 4.7 s. So these runs say nothing about speed, and time P2 to P4 less sharply than a quiet machine would.

@@ -164,3 +164,7 @@ In Chromium, the app of 0.6.0 also updated itself with read, unread and unsent m
 
 Both commands of the README pass in a fresh clone, `./test` with 2,046 tests. The demo also passes from the Debian package and after `cargo install --git`. Those two ran with no checkout in sight. With each, an SOS reached an officer's page in Chromium, the console opened, and a stolen phone got nothing.
 The package was installed on a clean system and over that of 0.6.0, served the app, and was purged. The machine has no running systemd, so each unit's command ran under its user and capabilities, but not in its sandbox. `systemd-analyze verify` passes the units.
+
+## On the final code
+
+These passed again on the code of `a064bb6cb`, after which only documents changed: the upgrade under load twice, the app's update in a browser, the samples of the app and the gateway, 0.6.0's commands and examples, the demo in a fresh clone, the Debian package over that of 0.6.0, and `cargo install --git`.

@@ -628,6 +628,7 @@ The tests are the bug's scenes, or else those that its file names.
 | phone-1602 | **open** | [a phone that takes its link for slow dials dead relays first](phone-1602-slow-dials-stay-in-a-dead-zone.md) |  |
 | phone-1661 | **open** | [at full size, a few connected phones stalled for up to 89 s (open)](phone-1661-a-few-phones-stall-for-a-minute.md) |  |
 | phone-1681 | **open** | [a validity can end up to 6 s early, where the manual says 4 s (open)](phone-1681-a-validity-can-end-over-4-s-early.md) |  |
+| phone-1740 | **open** | [a phone repeats its notes of given-up bundles without a pause](phone-1740-notes-are-repeated-without-a-pause.md) |  |
 | phone-1761 | **open** | [a phone with a full disk forgets the time that it heard (open)](phone-1761-a-full-disk-loses-the-time.md) | `may_be_unsaved` |
 | platform-1 | closed | [the library took Linux for granted](platform-1-linux-taken-for-granted.md) | [test_platforms](../../regressions/tests/test_platforms.py) |
 | platform-2 | closed | [Python's waits held back signals, and its records printed as `Pending()`](platform-2-python-holds-back-signals.md) | [test_bindings](../../regressions/tests/test_bindings.py) |

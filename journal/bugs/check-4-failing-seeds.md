@@ -2,6 +2,8 @@
 
 **Found by** an independent tester, and by fresh seeds while the fixes of 0.6.0 were made. Each seed replays only on its own build. Of 5,000 at `81c027ef`, five failed, where 0.5.0 failed about one in 15,000.
 
+For 0.7.0, 90,000 fresh seeds from 400000000 were played on six builds, where the aim was 200,000, and 18 failed. Of the 12,000 on the final logic (`a064bb6cb`), two failed: [file-1604](file-1604-damaged-after-two-restores.md) and [phone-1740](phone-1740-notes-are-repeated-without-a-pause.md). A core plays about two seeds a second, and the machine had other work.
+
 ## Deliveries stay closed after a second restore
 
 Seeds 8800000417, 9100002275, 9100002417, 9100003914 and 9100004697. A restore brought back the mark of a request that was long done. Both sides were at fault, where we had first blamed the operator alone.
